@@ -23,7 +23,9 @@ use crate::time::timestamp::{Timestamp, Zone};
 use crate::{Format, Role, text};
 use bumpalo::Bump;
 use foldhash::HashSet;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
+use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -43,7 +45,8 @@ pub struct FileContext {
     /// The counts that the profile of a growing file continues from. Without them, it starts again.
     #[serde(skip)]
     sample: Option<Arc<Sample>>,
-    pub(crate) layout: FileLayout,
+    #[serde(deserialize_with = "read_shared_layout")]
+    pub(crate) layout: Arc<FileLayout>,
 }
 
 /// The part of a [`FileContext`] that the digest of a format covers.
@@ -78,13 +81,33 @@ pub(crate) struct FileLayout {
     pub profile: Profile,
 }
 
+/// An equal one of the recent layouts, or else `layout`. The rotations of a log mostly have one layout, of about 1 KB.
+fn share_layout(layout: FileLayout) -> Arc<FileLayout> {
+    const MAX_RECENT_COUNT: usize = 64;
+    thread_local! {
+        static RECENT: RefCell<VecDeque<Arc<FileLayout>>> = RefCell::default();
+    }
+    RECENT.with_borrow_mut(|recent| {
+        let index = recent.iter().position(|other| **other == layout);
+        let shared =
+            (index.and_then(|index| recent.remove(index))).unwrap_or_else(|| layout.into());
+        recent.truncate(MAX_RECENT_COUNT - 1);
+        recent.push_front(shared.clone());
+        shared
+    })
+}
+
+fn read_shared_layout<'de, D: Deserializer<'de>>(input: D) -> Result<Arc<FileLayout>, D::Error> {
+    FileLayout::deserialize(input).map(share_layout)
+}
+
 impl FileContext {
     /// The context of the file that starts with `head`, of which the first [`CONTEXT_BYTES`] count.
     pub(crate) fn detect(head: &[u8]) -> FileContext {
         let head = &head[..head.len().min(CONTEXT_BYTES)];
         FileContext {
             head_length: head.len(),
-            layout: FileLayout::detect(head),
+            layout: Arc::new(FileLayout::detect(head)),
             ..FileContext::default()
         }
     }
@@ -95,17 +118,17 @@ impl FileContext {
         let mut sample = Arc::unwrap_or_clone(format.context.sample.take().unwrap_or_default());
         let length = SAMPLE_BYTES.min(sample.get_offset() + bytes.len());
         // No earlier profile may affect how the sample is parsed.
-        format.context.layout.profile = Profile::default();
+        Arc::make_mut(&mut format.context.layout).profile = Profile::default();
         let profile = sample.extend(&format, &bytes[..length - sample.get_offset()]);
         let is_final = sample.is_full() || length == SAMPLE_BYTES;
         FileContext {
             head_length: format.context.head_length,
             sampled_length: if is_final { SAMPLE_BYTES } else { length },
             sample: (!is_final).then(|| Arc::new(sample)),
-            layout: FileLayout {
+            layout: share_layout(FileLayout {
                 profile,
-                ..format.context.layout
-            },
+                ..Arc::unwrap_or_clone(format.context.layout)
+            }),
         }
     }
 

@@ -1,6 +1,6 @@
 //! The parsing options of one source.
 
-use crate::context::FileContext;
+use crate::context::{FileContext, FileLayout};
 use crate::fields::added::AddedFields;
 use crate::path::find_path_date;
 use crate::tables::layouts::RECOGNISED_FORMATS;
@@ -11,6 +11,7 @@ use crate::{Micros, Role};
 use jiff::tz::TimeZone;
 use regex::bytes::Regex;
 use serde::{Deserialize, Serialize};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
@@ -163,19 +164,27 @@ impl Format {
     /// The format of one file, which every read of that file must use.
     pub fn with_context(&self, context: FileContext) -> Arc<Format> {
         Arc::new(Format {
-            digest: xxh3_64(
-                format!(
-                    "{:?}",
-                    (
-                        self.config_digest,
-                        &context.layout,
-                        self.has_configured_service
-                    )
-                )
-                .as_bytes(),
-            ),
+            digest: self.compute_digest(&context.layout),
             context,
             ..self.clone()
+        })
+    }
+
+    /// Consecutive files mostly share `layout`, whose text takes 10 µs to write.
+    fn compute_digest(&self, layout: &Arc<FileLayout>) -> u64 {
+        type Input = (u64, Arc<FileLayout>, bool);
+        thread_local! {
+            static LAST: RefCell<Option<(Input, u64)>> = const { RefCell::new(None) };
+        }
+        let input = (
+            self.config_digest,
+            layout.clone(),
+            self.has_configured_service,
+        );
+        LAST.with_borrow_mut(|last| {
+            last.take_if(|last| last.0 != input);
+            let compute = || (input.clone(), xxh3_64(format!("{input:?}").as_bytes()));
+            last.get_or_insert_with(compute).1
         })
     }
 

@@ -73,7 +73,7 @@ impl EventReader {
         self.classifier.format = self.format.clone();
         if let Some(columns) = &self.clock.state.columns {
             let layout = &mut Arc::make_mut(&mut self.classifier.format).context.layout;
-            layout.columns = vec![Columns::clone(columns)];
+            Arc::make_mut(layout).columns = vec![Columns::clone(columns)];
         }
     }
 

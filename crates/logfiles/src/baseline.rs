@@ -2,6 +2,7 @@
 //!
 //! Any other change, and any doubt, leads to a full listing. See journal/design/query-cost-per-file.md.
 
+mod idle_files;
 mod watches;
 
 pub(crate) use watches::Watches;
@@ -16,6 +17,8 @@ use crate::reconcile::{CatalogState, ReaderContext, create_generation};
 use crate::screening::{FileKind, screen_file};
 use crate::stamp::Stamp;
 use foldhash::HashMap;
+use idle_files::IdleFiles;
+use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -31,6 +34,9 @@ pub(crate) struct Baseline {
     /// Of the last listing, in microseconds since the Unix epoch.
     time: Option<i64>,
     unwatched_files: Vec<UnwatchedFile>,
+    idle_files: Arc<IdleFiles>,
+    /// An earlier listing of this baseline. Once no query has it, it saves the copy of the next one.
+    spare_listing: Arc<Mutex<Option<Arc<Listing>>>>,
 }
 
 /// What was counted before a full listing.
@@ -79,7 +85,7 @@ impl Baseline {
             .flat_map(|stream| stream.members.iter().rev().skip(1))
             .filter_map(|member| positions.get(member.real_path.as_os_str()));
         let watched_paths = watches.watch_files(rotations.map(|&it| &**get_generation(it)))?;
-        let mut unwatched_files = Vec::new();
+        let (mut unwatched_files, mut idle_files) = (Vec::new(), IdleFiles::default());
         for stream in &state.discovery.streams {
             let stream_state = state.streams.get(stream.get_key())?;
             for (member_index, member) in stream.members.iter().enumerate() {
@@ -87,7 +93,12 @@ impl Baseline {
                 let content = if watched_paths.contains(real_path) {
                     continue;
                 } else if let Some(&position) = positions.get(real_path) {
-                    let file_id = get_generation(position).get_file_id();
+                    let generation = get_generation(position);
+                    let is_rotation = member_index + 1 < stream.members.len();
+                    if is_rotation && idle_files.add_file(generation) {
+                        continue;
+                    }
+                    let file_id = generation.get_file_id();
                     FileContent::Listed(stream_state.identities.get(&file_id)?.clone(), position)
                 } else if let Some(&stamp) = empty_files.get(member.path.as_os_str()) {
                     FileContent::Unlisted(stamp)
@@ -113,6 +124,8 @@ impl Baseline {
             change_count: counts.change_count,
             time: state.listing_time,
             unwatched_files,
+            idle_files: Arc::new(idle_files),
+            spare_listing: Arc::default(),
         })
     }
 
@@ -130,6 +143,7 @@ impl Baseline {
         if !state.discovery.is_current(&context.guard)
             || watches.count_events() != self.event_count
             || (change_count != self.change_count && !generations.all(has_length))
+            || !self.idle_files.are_unchanged()
         {
             return None;
         }
@@ -162,7 +176,8 @@ impl Baseline {
             }
             identity.fingerprint = current;
             identity.record_growth(&context.cache);
-            let listed = &mut Arc::make_mut(&mut listing).streams[stream_index].generations[index];
+            let listed =
+                &mut self.make_unique(&mut listing).streams[stream_index].generations[index];
             *listed = create_generation(identity, member, listed.access.clone(), context);
             identity.generation = Some(listed.clone());
             if listed.is_binary {
@@ -171,6 +186,31 @@ impl Baseline {
         }
         (next.change_count, next.time) = (change_count, Some(crate::observe::read_clock()));
         (state.discovery.is_current(&context.guard)).then_some((next, listing))
+    }
+
+    /// Like [`Arc::make_mut`]. A copy would count a reference of each file, and miss the processor's cache for each.
+    fn make_unique<'a>(&self, listing: &'a mut Arc<Listing>) -> &'a mut Listing {
+        if Arc::get_mut(listing).is_none() {
+            let spare = self.spare_listing.lock().replace(listing.clone());
+            if let Some(mut spare) = spare.and_then(Arc::into_inner) {
+                for (stream, current) in spare.streams.iter_mut().zip(&listing.streams) {
+                    let pairs = stream.generations.iter_mut().zip(&current.generations);
+                    (pairs.filter(|(file, current)| !Arc::ptr_eq(file, current)))
+                        .for_each(|(file, current)| *file = current.clone());
+                }
+                *listing = Arc::new(Listing {
+                    streams: spare.streams,
+                    problems: listing.problems.clone(),
+                    skipped: listing.skipped.clone(),
+                    losses: listing.losses.clone(),
+                    repetitions: listing.repetitions.clone(),
+                    empty_files: listing.empty_files.clone(),
+                    file_set_id: listing.file_set_id,
+                    appearance_times: listing.appearance_times.clone(),
+                });
+            }
+        }
+        Arc::make_mut(listing)
     }
 
     /// `state`, which is that of the full listing, with the growth since.

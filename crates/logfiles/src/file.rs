@@ -25,7 +25,7 @@ use std::num::NonZeroU64;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 /// A read of this length, or any read after `SCAN_BYTES` through one descriptor, is part of a scan, whose pages
@@ -91,6 +91,11 @@ impl LogFile {
         proxy.run_call(move || open_file.get_stamp())
     }
 
+    /// Leaves the pages of all later reads in the page cache.
+    pub fn keep_pages(&self) {
+        self.open_file.keeps_pages.store(true, Relaxed);
+    }
+
     /// Whether this is still the file of `earlier`, and `touch` may have set its modification time. Unlike a write, that
     /// sets the access time too, as does a later read.
     pub fn may_be_touched_since(&self, earlier: &Stamp) -> bool {
@@ -152,6 +157,7 @@ struct OpenFile {
     /// `read` would block the file's writer, so reads copy from a mapping.
     is_mapped: bool,
     bytes_read: AtomicU64,
+    keeps_pages: AtomicBool,
     scan_reader: ScanReader,
 }
 
@@ -177,6 +183,7 @@ impl OpenFile {
             file,
             is_mapped,
             bytes_read: 0.into(),
+            keeps_pages: false.into(),
             scan_reader: ScanReader::new(!is_mapped),
         }))
     }
@@ -188,7 +195,8 @@ impl OpenFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
         let length = buffer.len() as u64;
         let total_length = self.bytes_read.fetch_add(length, Relaxed) + length;
-        let is_scan = length >= SCAN_READ_LENGTH || total_length >= SCAN_BYTES;
+        let is_scan = (length >= SCAN_READ_LENGTH || total_length >= SCAN_BYTES)
+            && !self.keeps_pages.load(Relaxed);
         let mut filled = 0;
         while filled < buffer.len() {
             let position = offset + filled as u64;

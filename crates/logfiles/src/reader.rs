@@ -21,6 +21,7 @@ pub struct ContentReader {
     cursor: Option<FileCursor>,
     /// See [`Self::skip_verification`].
     skips_verification: bool,
+    keeps_pages: bool,
 }
 
 impl ContentReader {
@@ -29,6 +30,7 @@ impl ContentReader {
             listed: generation.clone(),
             current: generation,
             cursor: None,
+            keeps_pages: false,
             skips_verification: false,
         }
     }
@@ -37,6 +39,11 @@ impl ContentReader {
     /// caller that only compares them with checksums of its own.
     pub fn skip_verification(&mut self) {
         self.skips_verification = true;
+    }
+
+    /// Leaves even long reads in the page cache, for bytes that each query reads again. Call it before the first read.
+    pub fn keep_pages(&mut self) {
+        self.keeps_pages = true;
     }
 
     /// Fills `buffer` from `offset`, and returns less only at the listed end of the content, or before damage,
@@ -212,6 +219,9 @@ impl ContentReader {
             ..
         } = &*self.current;
         let file = LogFile::open_on_mount(real_path, remote_mount.as_ref())?;
+        if self.keeps_pages {
+            file.keep_pages();
+        }
         let mut cursor = FileCursor::open(file, fingerprint, cache)?;
         Ok(cursor
             .is_continuation_of(&self.listed.fingerprint)?

@@ -33,6 +33,8 @@ pub enum Purpose {
     IndexBuild,
     /// What a running query keeps for a later round or revision, and could compute or request again.
     Retained,
+    /// What a store and its snapshots keep for each log file. Nothing waits for it.
+    FileState,
 }
 
 /// The part of the pool that a purpose may take.
@@ -61,7 +63,7 @@ impl Share {
 
 impl Purpose {
     /// In the order in which waiters get released memory: first those that others wait for.
-    pub const ALL: [Purpose; 15] = [
+    pub const ALL: [Purpose; 16] = [
         Purpose::Decoder,
         Purpose::LongFrame,
         Purpose::ScanAggregate,
@@ -77,6 +79,7 @@ impl Purpose {
         Purpose::Links,
         Purpose::IndexBuild,
         Purpose::Retained,
+        Purpose::FileState,
     ];
 
     pub(crate) fn get_share(self) -> Share {
@@ -96,6 +99,8 @@ impl Purpose {
             Purpose::Links => (0, 60, None),
             Purpose::IndexBuild => (0, 60, None),
             Purpose::Retained => (0, 30, None),
+            // The largest join still fits beside it.
+            Purpose::FileState => (0, 30, None),
         };
         Share {
             guaranteed_percent,

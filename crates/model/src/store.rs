@@ -35,6 +35,15 @@ pub trait LogStore: Send + Sync {
         self.open_snapshot(work)
     }
 
+    /// Like [`Self::open_early_snapshot`], but may return the comparison of changed files with the index instead of running
+    /// it. No answer of the snapshot may then reach a user before that has passed.
+    fn open_unchecked_snapshot(
+        &self,
+        work: Arc<Work>,
+    ) -> (Arc<dyn Snapshot>, Option<DeferredCheck>) {
+        (self.open_early_snapshot(work), None)
+    }
+
     /// Like [`Self::open_snapshot`], without the content that was written after the snapshot of `bounds`.
     fn reopen_snapshot(&self, work: Arc<Work>, _bounds: &SnapshotBounds) -> Arc<dyn Snapshot> {
         self.open_snapshot(work)
@@ -56,6 +65,9 @@ pub trait LogStore: Send + Sync {
         Vec::new()
     }
 }
+
+/// Blocks like a call to a snapshot. It returns false if a file was edited, which later snapshots then know.
+pub type DeferredCheck = Arc<dyn Fn() -> bool + Send + Sync>;
 
 /// One query's view of a node. Repeating a call gives the same answer, unless content is lost meanwhile.
 pub trait Snapshot: LinkSnapshot + Send + Sync {

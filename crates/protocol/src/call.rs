@@ -206,6 +206,9 @@ pub struct LeafReport {
     pub deleted_step_times: Option<Vec<Window>>,
     /// See [`insitu_model::coverage::NodeCoverage::deleted`]. Only the first round has it.
     pub deleted: Vec<insitu_model::coverage::DeletedContent>,
+    /// The first round has allowed the node to defer its check of edited files, and it has not done so. A relay of 0.3.0
+    /// drops this, which only costs a confirmation.
+    pub is_checked: bool,
 }
 tag_struct!(LeafReport {
     1: store,
@@ -222,6 +225,7 @@ tag_struct!(LeafReport {
     12: query_age,
     13: has_clock_notice,
     30: deleted,
+    40: is_checked,
 });
 
 /// How a node knows the time since the query's start.

@@ -96,6 +96,8 @@ pub struct Query {
     pub sharing: FileSharing,
     /// Always true. A client before 0.3.0, which agents refuse, does not send it.
     pub checks_lines: bool,
+    /// The client decodes runs of lines in text frames, which 0.3.0 does not. Only clients decode those frames.
+    pub reads_line_runs: bool,
 }
 tag_struct!(Query {
     1: id,
@@ -106,6 +108,7 @@ tag_struct!(Query {
     6: permit_key,
     7: sharing,
     8: checks_lines,
+    40: reads_line_runs,
 });
 
 /// Continues a result whose first records came from another coordinator.
@@ -234,7 +237,8 @@ pub enum ToClient {
     /// The client should turn to another coordinator, which would answer sooner or reach more nodes. No record of a new
     /// revision precedes it.
     Saturated,
-    /// Several nodes read one file. The client must start the query again with these [`FileSharing::owners`].
+    /// Several nodes read one file, or one has found an edit after its count. The client must
+    /// start the query again with these [`FileSharing::owners`].
     FileOwners(Vec<FileOwner>),
     /// Before the first records of a search, the [`LeafReport::file_lengths`] by node name.
     FileLengths(Vec<(String, Vec<FileLength>)>),

@@ -301,6 +301,11 @@ impl Reader {
         self.inner.decode_to_end(&|| self.work.report_progress())
     }
 
+    /// See [`ContentReader::keep_pages`].
+    pub fn keep_pages(&mut self) {
+        self.inner.keep_pages();
+    }
+
     pub fn can_batch_reads(&self) -> bool {
         !self.content.generation.is_compressed && self.content.continuation.is_none()
     }

@@ -24,7 +24,7 @@ use crate::source::Source;
 use insitu_index::Index;
 use insitu_index::events::{EventSource, FrameCursor, LocatedEvent, Stage, TimeRange};
 use insitu_logfiles::{Catalog, CatalogConfig};
-use insitu_model::store::{LogStore, Snapshot, SnapshotBounds, StoreStatus, Work};
+use insitu_model::store::{DeferredCheck, LogStore, Snapshot, SnapshotBounds, StoreStatus, Work};
 use insitu_query::Micros;
 use insitu_query::time::Window;
 use std::collections::BTreeSet;
@@ -35,6 +35,14 @@ const WAKEUP_LAG_BYTES: u64 = 4 << 20;
 
 /// How much of an unindexed file's end the status reads for its newest time.
 const TAIL_BYTES: u64 = 16 << 10;
+
+/// What the opening of a snapshot may leave for later.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Deferral {
+    Nothing,
+    Joins,
+    JoinsAndCheck,
+}
 
 pub struct Store {
     shared: Arc<Shared>,
@@ -116,6 +124,7 @@ impl Store {
             layout_cache: Default::default(),
             file_set_id: Default::default(),
             listed_lengths: Default::default(),
+            file_memory: Default::default(),
             checked_files: CheckedFiles::default(),
             deleted_logs: DeletedLogs::open(directories.file_state.as_deref(), &config.sources),
             indexer: config.index.as_ref().map(|_| Arc::new(Control::new())),
@@ -141,19 +150,27 @@ impl Store {
         &self,
         work: Arc<Work>,
         bounds: Option<&SnapshotBounds>,
-        may_defer_joins: bool,
-    ) -> Arc<dyn Snapshot> {
+        deferral: Deferral,
+    ) -> (Arc<dyn Snapshot>, Option<DeferredCheck>) {
         let create_layout =
             || Layout::create_within(&self.shared, self.groups.as_deref(), bounds, true, &work);
         let mut layout = create_layout();
-        if !(self.shared.checked_files).recheck_files(
+        let (is_valid, check) = (self.shared.checked_files).recheck_files(
             &layout.files,
-            &self.shared.index,
-            &self.shared.pool,
+            (&self.shared.index, &self.shared.pool),
             &work,
-        ) {
+            deferral == Deferral::JoinsAndCheck,
+        );
+        if !is_valid {
             layout = create_layout();
         }
+        let check = check.map(|check| -> DeferredCheck {
+            let (shared, work) = (self.shared.clone(), work.clone());
+            Arc::new(move || {
+                (shared.checked_files).run_check(&check, (&shared.index, &shared.pool), &work)
+            })
+        });
+        let may_defer_joins = deferral != Deferral::Nothing;
         if let Some(indexer) = &self.shared.indexer
             && layout
                 .files
@@ -169,21 +186,29 @@ impl Store {
         let unjoined_files = join_continuations(&mut layout.files, should_defer, scan_cache, &work);
         let mut snapshot = NodeSnapshot::new(self.shared.clone(), work, layout);
         snapshot.unjoined_files = unjoined_files;
-        Arc::new(snapshot)
+        (Arc::new(snapshot), check)
     }
 }
 
 impl LogStore for Store {
     fn open_snapshot(&self, work: Arc<Work>) -> Arc<dyn Snapshot> {
-        self.create_snapshot(work, None, false)
+        self.create_snapshot(work, None, Deferral::Nothing).0
     }
 
     fn open_early_snapshot(&self, work: Arc<Work>) -> Arc<dyn Snapshot> {
-        self.create_snapshot(work, None, true)
+        self.create_snapshot(work, None, Deferral::Joins).0
+    }
+
+    fn open_unchecked_snapshot(
+        &self,
+        work: Arc<Work>,
+    ) -> (Arc<dyn Snapshot>, Option<DeferredCheck>) {
+        self.create_snapshot(work, None, Deferral::JoinsAndCheck)
     }
 
     fn reopen_snapshot(&self, work: Arc<Work>, bounds: &SnapshotBounds) -> Arc<dyn Snapshot> {
-        self.create_snapshot(work, Some(bounds), false)
+        self.create_snapshot(work, Some(bounds), Deferral::Nothing)
+            .0
     }
 
     fn limit_to_groups(&self, groups: &[String]) -> Arc<dyn LogStore> {
@@ -224,15 +249,12 @@ impl LogStore for Store {
             .iter()
             .map(|file| file.get_known_window(&self.shared.scan_cache))
             .collect();
+        let mut services = BTreeSet::new();
+        services.extend(layout.files.iter().map(|file| &file.get_fields().service));
         let problems = layout.listing.problems.iter();
         let mut status = StoreStatus {
             file_count: layout.files.len() as u64,
-            services: Vec::from_iter(BTreeSet::from_iter(
-                layout
-                    .files
-                    .iter()
-                    .map(|file| file.get_fields().service.clone()),
-            )),
+            services: services.into_iter().cloned().collect(),
             log_bytes: layout
                 .files
                 .iter()

@@ -355,6 +355,7 @@ impl Failover {
                 may_restart: self.sharing_restart_count < MAX_SHARING_RESTARTS,
             },
             checks_lines: true,
+            reads_line_runs: true,
             required_level: get_required_level(&request),
             request,
             resume: self.returned_records.resume.clone().map(Box::new),

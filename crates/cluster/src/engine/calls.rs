@@ -2,6 +2,7 @@
 //!
 //! A call stays open when its round stops waiting, so a late node rejoins by answering it.
 
+use super::checks::Checks;
 use super::cut::LateNodes;
 use super::health::NodeTable;
 use super::node_map::NodeMap;
@@ -49,6 +50,7 @@ pub(super) struct Calls {
     /// Those of fetches, which are sent and read after the others. A further round waits for a link round beside them.
     bulk_updates: SelectAll<BoxStream<'static, (u32, Update)>>,
     pub nodes: NodeTable,
+    pub checks: Checks,
     /// By node, the number of its large replies to the first round that were not kept.
     discarded_reply_counts: BTreeMap<NodeIndex, u32>,
     /// Whether a later pass may follow.
@@ -111,6 +113,7 @@ impl Calls {
             updates: SelectAll::new(),
             bulk_updates: SelectAll::new(),
             nodes: NodeTable::new(session.get_nodes().len(), plan.has_long_window),
+            checks: Checks::default(),
             discarded_reply_counts: BTreeMap::new(),
             keeps_blocks: plan.has_revisions,
             may_yield_replies: false,
@@ -304,6 +307,9 @@ impl Calls {
         }
         for (node, services) in update.services {
             self.session.resources.services.set_services(node, services);
+        }
+        if let (Some(block), FetchTraces::TAG) = (&update.block, open.call.task.tag) {
+            self.checks.confirm_nodes(&block.nodes);
         }
         self.usage.add_usage(open.round, update.usage);
         let budget = self.session.resources.get_budget(Purpose::Retained);

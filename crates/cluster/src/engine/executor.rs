@@ -79,6 +79,11 @@ async fn run_passes(context: &Context<'_>, calls: &mut Calls) {
         calls.keeps_blocks = rule != CutRule::Complete;
         let mut pass = Pass::new(context, calls, rule);
         run_stage(&mut pass, &plan.stage).await;
+        while !pass.confirm_checks().await {
+            drop(pass);
+            pass = Pass::new(context, calls, rule);
+            run_stage(&mut pass, &plan.stage).await;
+        }
         while pass.aggregate_memory.is_exhausted() {
             pass = repeat_pass(pass).await;
         }

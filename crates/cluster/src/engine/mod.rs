@@ -9,6 +9,7 @@
 mod broad;
 mod budget;
 mod calls;
+mod checks;
 mod collector;
 mod cut;
 mod executor;

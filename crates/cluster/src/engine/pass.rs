@@ -71,6 +71,8 @@ pub(super) struct Pass<'a> {
     /// Of the timelines that the coordinator has stitched.
     pub undecided_lines: UndecidedLines,
     pub has_first_round: bool,
+    /// See [`super::checks`].
+    pub is_void: bool,
     /// See [`insitu_join::CopyEvidence`].
     pub copy_free_nodes: Vec<NodeIndex>,
     pub logs_with_copies: Vec<(NodeIndex, u32)>,
@@ -222,6 +224,7 @@ impl<'a> Pass<'a> {
             summary: SummaryDraft::default(),
             undecided_lines: UndecidedLines::default(),
             has_first_round: false,
+            is_void: false,
             copy_free_nodes: Vec::new(),
             logs_with_copies: Vec::new(),
             held_links: None,
@@ -355,7 +358,7 @@ impl<'a> Pass<'a> {
 
     /// Like [`Pass::emit`], but the client gets all of `records` or none.
     pub async fn emit_page(&mut self, records: Vec<Record>) {
-        if records.is_empty() {
+        if records.is_empty() || !self.confirm_checks().await {
             return;
         }
         self.announce_losses().await;
@@ -369,6 +372,9 @@ impl<'a> Pass<'a> {
     pub async fn emit_timelines(&mut self, page: TimelinePage, frames: Vec<Frame>) {
         self.announce_losses().await;
         self.summary.returned_count += page.max_count.min(page.winners.len() as u64);
+        if !self.confirm_checks().await {
+            return;
+        }
         let may_repeat = self.calls.keeps_blocks;
         self.context
             .output

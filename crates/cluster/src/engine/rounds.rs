@@ -274,6 +274,11 @@ impl Pass<'_> {
         }
         for (node, mut report) in block.reports {
             if request.mode != CallMode::Later {
+                if !report.is_checked && self.may_defer_checks() {
+                    self.calls
+                        .checks
+                        .add_deferred(node, report.store.snapshot_time);
+                }
                 (request.file_reports.lock()).push((node, std::mem::take(&mut report.files)));
             }
             match request.mode {

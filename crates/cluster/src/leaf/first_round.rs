@@ -199,6 +199,7 @@ impl<O: Operator> Scan<O> {
             (self, block) = leaf
                 .call_store(move |leaf| self.read_reserved_slice(leaf).map(|block| (self, block)))
                 .await?;
+            leaf.start_check();
             let Some(block) = block else {
                 first_round.state.send_modify(|state| state.latest = None);
                 self.memory.wait_for_memory().await?;

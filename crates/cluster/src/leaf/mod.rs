@@ -8,6 +8,7 @@
 //! | `links`, `link_memory` | What it keeps to link the tuples that lack the key, and the budget for that |
 //! | `file_lists` | What a resumed query has lost of its first snapshot |
 //! | `deleted_logs` | The content that the node had listed and no longer has |
+//! | `deferred_check` | The comparison of changed files with the index, beside the rounds |
 //! | `snapshot_bounds` | Where that snapshot ended |
 //! | `late_lines` | What a node that the query reaches late leaves out |
 //! | `cursors`, `path_filters` | What a follower has read, and under which names |
@@ -19,6 +20,7 @@ mod call;
 mod candidates;
 mod copies;
 mod cursors;
+mod deferred_check;
 mod deleted_logs;
 mod encoding;
 mod file_lists;
@@ -86,6 +88,7 @@ pub(crate) struct Leaf {
     pub request: Request,
     resume: Option<Box<Resume>>,
     file_owners: Vec<FileOwner>,
+    reads_line_runs: bool,
     pub statement: Statement,
     pub work: Arc<Work>,
     pub job_times: Mutex<JobTimes>,
@@ -109,6 +112,7 @@ pub(crate) struct Leaf {
     /// Set once the node has met an event with undecided IDs. Its selections then have their step.
     has_candidates: AtomicBool,
     pub links: link_state::LinkState,
+    pub check: deferred_check::CheckState,
     /// On the coordinator: those of the first round, which is the same request in every pass.
     pub inline_allowances: OnceLock<Vec<(NodeIndex, u64)>>,
     /// Of the aggregates so far.
@@ -157,6 +161,7 @@ impl Leaf {
             request: query.request.clone(),
             resume: query.resume.clone(),
             file_owners: query.sharing.owners.clone(),
+            reads_line_runs: query.reads_line_runs,
             statement,
             work: Arc::new(work),
             job_times: Mutex::default(),
@@ -171,6 +176,7 @@ impl Leaf {
             selections: Mutex::default(),
             has_candidates: AtomicBool::new(false),
             links: link_state::LinkState::default(),
+            check: deferred_check::CheckState::default(),
             inline_allowances: OnceLock::new(),
             value_kinds: Mutex::default(),
             partitions: tokio::sync::Mutex::default(),
@@ -249,6 +255,12 @@ impl Leaf {
             let bounds = self.load_bounds();
             let snapshot = match &bounds {
                 Some((_, bounds)) => self.get_store().reopen_snapshot(self.work.clone(), bounds),
+                None if is_early && self.check.may_defer.load(Relaxed) => {
+                    let (snapshot, check) =
+                        self.get_store().open_unchecked_snapshot(self.work.clone());
+                    check.map(|check| self.check.deferred.get_or_init(|| check));
+                    snapshot
+                }
                 None if is_early => self.get_store().open_early_snapshot(self.work.clone()),
                 None => self.get_store().open_snapshot(self.work.clone()),
             };
@@ -351,6 +363,7 @@ impl Leaf {
         } else {
             self.report_late_lines(&mut store);
             report.query_age = self.report_query_age();
+            report.is_checked = self.check.may_defer.load(Relaxed) && !self.check.is_deferred();
             let parameters = self.start.parameters;
             let window = self.get_searched_window();
             report.has_clock_notice = self.resources.membership.amend_report(

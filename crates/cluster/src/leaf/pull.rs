@@ -5,7 +5,7 @@
 use super::{NodeCall, Operator, Reply, ReplyMerger, encode_task};
 use crate::fanout::{Merger, Tree};
 use futures::StreamExt;
-use insitu_memory::Purpose;
+
 use insitu_model::coverage::GapReason;
 use insitu_protocol::runtime::run_until;
 use insitu_protocol::timeouts::ROUND_TIMEOUT;
@@ -13,6 +13,8 @@ use insitu_protocol::{Call, CallMode, LeafReport, Liveness, NodeIndex, Target, U
 use std::collections::BTreeSet;
 use tokio::time::{Instant, sleep_until};
 
+/// Like any query's small buffers, these need no reservation.
+const MIN_PLANNED_BYTES: u64 = 256 << 10;
 /// If more than one sender in this many is slow, a join without them shows too little.
 const SENDERS_PER_SKIPPED_SENDER: usize = 4;
 
@@ -69,18 +71,20 @@ impl<T> OwnerOutput<T> {
 }
 
 impl NodeCall {
-    /// Has `senders` run `operator`. Returns at the first one that is lost or stalled. The caller sets `result`.
+    /// Has `senders` run `operator`. Returns at the first one that is lost or stalled. The caller sets `result`, and has
+    /// reserved `planned_bytes` for the frames.
     pub async fn pull<O: Operator, T: Default>(
         &self,
         operator: O,
         senders: Senders,
+        planned_bytes: u64,
     ) -> (Reply<O::Output>, OwnerOutput<T>) {
         const { assert!(O::IS_PULLED) };
         let session = &self.session;
         let is_direct = session.get_request().options.plan.direct_shuffle;
         let tree = Tree::new_root(session.clone(), is_direct);
         // One trace is in one partition, which can therefore be much larger than planned.
-        tree.limit_frame_bytes(session.resources.get_budget(Purpose::Join).get_capacity() / 4);
+        tree.limit_frame_bytes(planned_bytes.max(MIN_PLANNED_BYTES));
         for node in senders.ineligible_nodes {
             tree.add_ineligible_node(node);
         }

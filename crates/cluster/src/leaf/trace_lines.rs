@@ -7,6 +7,7 @@ use insitu_model::record::Line;
 use insitu_model::request::Operation;
 use insitu_model::store::ParsedEvent;
 use insitu_protocol::tag_struct;
+use insitu_protocol::timelines::LineWriter;
 use insitu_query::Micros;
 use insitu_query::ids::{IdFields, KEY_RANK, LoggedId};
 use insitu_query::time::Window;
@@ -89,6 +90,10 @@ impl TraceSet {
 }
 
 impl Leaf {
+    pub fn create_line_writer(&self) -> LineWriter {
+        LineWriter::new(self.node, self.reads_line_runs)
+    }
+
     /// Passes each event of `traces` in `range` to `visit` with its trace's fingerprint, from several threads.
     pub fn visit_trace_events(
         &self,

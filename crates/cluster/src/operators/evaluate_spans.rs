@@ -66,7 +66,9 @@ impl<const IS_AFTER_COUNT: bool> Operator for EvaluateSpans<IS_AFTER_COUNT> {
     async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
         let session = &call.session;
         let _reservation = session.reserve_memory(self.read.get_memory()).await?;
-        let (reply, mut output) = call.pull(self.read.clone(), self.senders).await;
+        let (reply, mut output) = call
+            .pull(self.read.clone(), self.senders, self.read.get_memory())
+            .await;
         if output.lost.is_empty() {
             output.result = Some(evaluate_page(session, &self.read, self.page, reply).await?);
         }

@@ -4,7 +4,7 @@ use crate::leaf::{Leaf, NodeCall, Operator, Reply, Slicing, TraceSet};
 use insitu_join::links::Member;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
-use insitu_protocol::timelines::{LineWriter, is_unpaired, measure_line};
+use insitu_protocol::timelines::{is_unpaired, measure_line};
 use insitu_protocol::{Block, tag_struct};
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
@@ -77,15 +77,19 @@ impl Operator for FetchTraces {
 
     async fn run(self, call: NodeCall, members: Vec<Member>) -> Result<Block, GapReason> {
         // The first round of a lookup has no members.
-        if members.is_empty() {
+        let block = if members.is_empty() {
             let read =
                 |operator: &Self, leaf: &Leaf, range| fetch_lines(operator, &[], leaf, range);
-            return call.scan(self, Slicing::Disjoint, read).await;
-        }
-        call.read_store(self, move |operator, leaf, range| {
-            fetch_lines(operator, &members, leaf, range)
-        })
-        .await
+            call.scan(self, Slicing::Disjoint, read).await
+        } else {
+            let read = move |operator: &Self, leaf: &Leaf, range| {
+                fetch_lines(operator, &members, leaf, range)
+            };
+            call.read_store(self, read).await
+        }?;
+        // Any reply confirms the check to the coordinator.
+        call.session.leaf.wait_for_check().await?;
+        Ok(block)
     }
 
     fn merge(&self, reply: &mut Reply<FetchedLines>, other: FetchedLines, _: &[Node]) {
@@ -116,7 +120,7 @@ fn fetch_lines(
     range: Window,
 ) -> Result<Reply<FetchedLines>, GapReason> {
     let max_bytes = operator.max_branch_bytes;
-    let state = Mutex::new((FetchedLines::default(), LineWriter::new(leaf.node)));
+    let state = Mutex::new((FetchedLines::default(), leaf.create_line_writer()));
     leaf.visit_trace_lines((&operator.traces, members), range, &|fingerprint, line| {
         let byte_count = measure_line(&line);
         let (output, writer) = &mut *state.lock();
@@ -126,7 +130,7 @@ fn fetch_lines(
             return ControlFlow::Break(());
         }
         output.add_extent(Window::at(line.key.time));
-        writer.add_line(fingerprint, &line);
+        writer.add_line(fingerprint, line);
         ControlFlow::Continue(())
     });
     let (output, writer) = state.into_inner();

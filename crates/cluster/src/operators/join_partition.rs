@@ -71,7 +71,9 @@ impl Operator for JoinPartition {
         let _reservation = session
             .reserve_memory(get_join_memory(self.expected_bytes))
             .await?;
-        let (mut reply, mut output) = call.pull(self.partition, self.senders.clone()).await;
+        let (mut reply, mut output) = call
+            .pull(self.partition, self.senders.clone(), self.expected_bytes)
+            .await;
         if let Some(bits) = (self.partition.get_prefix_bits()).filter(|_| output.lost.is_empty()) {
             let partition = (self.partition, bits);
             reply.frames =

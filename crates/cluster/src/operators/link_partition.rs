@@ -218,7 +218,11 @@ impl Owner<'_> {
             ineligible_nodes: self.operator.id_senders.ineligible_nodes.clone(),
             may_skip_slow_nodes: self.operator.id_senders.may_skip_slow_nodes,
         };
-        let (reply, output) = self.call.pull::<O, ()>(operator, senders).await;
+        let planned_bytes = self.operator.expected_id_count.saturating_mul(BYTES_PER_ID);
+        let (reply, output) = self
+            .call
+            .pull::<O, ()>(operator, senders, planned_bytes)
+            .await;
         self.output.lost.extend(output.lost);
         self.output.reports.extend(output.reports);
         self.output.usage.add(output.usage);

@@ -92,7 +92,7 @@ pub(super) async fn complete_prefix_sets<T: Default>(
             ..target.clone()
         })
     });
-    let (reply, suffix_output) = call.pull(ReadSuffixes { partition }, asked).await;
+    let (reply, suffix_output) = call.pull(ReadSuffixes { partition }, asked, 0).await;
     output.add_pull(suffix_output);
     if !output.lost.is_empty() {
         return Ok(frames);
@@ -107,7 +107,7 @@ pub(super) async fn complete_prefix_sets<T: Default>(
     let is_unresolved = |node| completed.unresolved_nodes.contains(&node);
     frames.retain(|frame| !is_unresolved(frame.header.node));
     let asked = senders.select_targets(|target| is_unresolved(target.node).then(|| target.clone()));
-    let (reply, whole_output) = call.pull(partition, asked).await;
+    let (reply, whole_output) = call.pull(partition, asked, 0).await;
     output.add_pull(whole_output);
     let build_frame = |bytes| Frame::new(call.session.own_node, FrameKind::PresenceSet, bytes);
     frames.extend(

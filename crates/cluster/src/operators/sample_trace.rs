@@ -80,7 +80,7 @@ fn sample_lines(
     let max_bytes = 2 * (size.byte_count as f64 * operator.fraction).ceil() as u64;
     let initial = Sample {
         output: FetchedLines::default(),
-        required: LineWriter::new(leaf.node),
+        required: leaf.create_line_writer(),
         oldest: BTreeMap::new(),
     };
     let sample = leaf.fold_trace_lines(
@@ -93,7 +93,7 @@ fn sample_lines(
                 .required
                 .contains(&(leaf.node, line.stream, line.position))
             {
-                sample.required.add_line(fingerprint, &line);
+                sample.required.add_line(fingerprint, line);
                 return ControlFlow::Continue(());
             }
             let byte_count = &mut sample.output.byte_count;
@@ -113,7 +113,7 @@ fn sample_lines(
     );
     let mut writer = sample.required;
     for (fingerprint, line) in sample.oldest.into_values() {
-        writer.add_line(fingerprint, &line);
+        writer.add_line(fingerprint, *line);
     }
     Ok(Reply {
         output: sample.output,

@@ -13,6 +13,7 @@ use insitu_query::ids::RankMask;
 use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
+use std::sync::atomic::Ordering::Relaxed;
 
 /// This many IDs without the key come with inline tuples, which saves a round if they are linked.
 const MAX_INLINE_IDS: u64 = 2_048;
@@ -34,6 +35,8 @@ pub(crate) struct SelectTuples {
     pub max_region_tuples: u64,
     /// In increasing order of nodes. Each may send this many tuples with its reply, and near relays forward them.
     pub allowances: Vec<(NodeIndex, u64)>,
+    /// In a first round: a node may reply before it has checked its edited files. See `engine::checks`.
+    pub may_defer_check: bool,
 }
 tag_struct!(SelectTuples {
     1: key,
@@ -43,6 +46,7 @@ tag_struct!(SelectTuples {
     5: max_relayed_tuples,
     6: max_region_tuples,
     7: allowances,
+    20: may_defer_check,
 });
 
 #[derive(Clone, Debug)]
@@ -126,6 +130,7 @@ impl SelectTuples {
             max_relayed_tuples,
             max_region_tuples,
             allowances: Vec::new(),
+            may_defer_check: false,
         }
     }
 
@@ -153,6 +158,7 @@ impl Operator for SelectTuples {
             let share = self.max_region_tuples / NODES_PER_REGION_BUDGET;
             self.max_inline_tuples = self.max_inline_tuples.max(share);
         }
+        (call.session.leaf.check.may_defer).fetch_or(self.may_defer_check, Relaxed);
         call.scan(self, Slicing::Growing, select_tuples).await
     }
 

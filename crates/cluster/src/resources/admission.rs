@@ -14,6 +14,8 @@ pub(crate) struct Admission {
     pub scans: Budget,
     /// One unit for each scan of a single partition, which has no memory of [`Purpose::Reply`].
     pub partition_scans: Budget,
+    /// In bytes, for the frames of all queries together that [`Purpose::Frame`] has no room for.
+    pub excess_frames: Budget,
     memory: Arc<MemoryPool>,
 }
 
@@ -22,6 +24,7 @@ impl Admission {
         let admission = Admission {
             scans: Budget::create_semaphore(0, 0),
             partition_scans: Budget::create_semaphore(MAX_PARTITION_SCANS, usize::MAX),
+            excess_frames: Budget::create_semaphore(0, 0),
             memory,
         };
         admission.apply_limits(limits);
@@ -31,6 +34,8 @@ impl Admission {
     /// What is reserved stays so, even above a lower limit.
     pub fn apply_limits(&self, limits: &Limits) {
         self.memory.set_limit(limits.query_memory_bytes);
+        let join_bytes = self.memory.get_budget(Purpose::Join).get_capacity();
+        self.excess_frames.resize_semaphore(join_bytes / 4, 0);
         self.scans.resize_semaphore(
             limits.max_running_scans.max(1) as u64,
             limits.max_queries.saturating_mul(WAITING_SCANS_PER_QUERY),

@@ -141,7 +141,8 @@ impl Host for Session {
     }
 
     fn reserve_frame(&self, bytes: Bytes) -> Option<Bytes> {
-        reserve_bytes(&self.resources.get_budget(Purpose::Frame), bytes)
+        reserve_bytes(&self.resources.get_budget(Purpose::Frame), bytes.clone())
+            .or_else(|| reserve_bytes(&self.resources.admission.excess_frames, bytes))
     }
 
     fn reserve_transfer(&self, byte_count: u64) -> Option<watch::Sender<()>> {

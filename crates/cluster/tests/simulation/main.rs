@@ -12,6 +12,7 @@ mod calls;
 mod checker;
 mod clock_steps;
 mod completion;
+mod deferred_checks;
 mod fleet;
 mod inline_tuples;
 mod late_nodes;

@@ -54,6 +54,10 @@ pub struct Logs {
     pub awaited_windows: parking_lot::Mutex<Vec<Window>>,
     /// The windows that were searched for pairs.
     pub pair_windows: parking_lot::Mutex<Vec<Window>>,
+    /// Each snapshot that may defer its check does so.
+    pub defers_checks: AtomicBool,
+    /// The logs before an edit, which such snapshots show until a check has run.
+    pub stale_logs: Mutex<Option<Arc<Logs>>>,
     pub panics: AtomicBool,
     /// A scan for tuples panics when it has emitted all runs but one.
     pub panics_in_last_run: AtomicBool,
@@ -217,6 +221,24 @@ impl Logs {
 }
 
 impl LogStore for Store {
+    fn open_unchecked_snapshot(
+        &self,
+        work: Arc<Work>,
+    ) -> (Arc<dyn Snapshot>, Option<DeferredCheck>) {
+        let logs = self.0.clone();
+        if !logs.defers_checks.load(Relaxed) {
+            return (self.open_snapshot(work), None);
+        }
+        let stale_logs = logs.stale_logs.lock().clone();
+        let is_current = stale_logs.is_none();
+        let snapshot = Store(stale_logs.unwrap_or(logs.clone())).open_snapshot(work);
+        let check = move || {
+            logs.stale_logs.lock().take();
+            is_current
+        };
+        (snapshot, Some(Arc::new(check)))
+    }
+
     fn open_snapshot(&self, _: Arc<Work>) -> Arc<dyn Snapshot> {
         assert!(!self.0.panics.load(Relaxed), "planted panic in the store");
         let time = self.0.writer_clock.get().map(|clock| clock.get_time());

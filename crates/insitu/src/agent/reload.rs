@@ -5,7 +5,7 @@ use super::logging::Logger;
 use crate::config::{AgentFile, LimitsTable};
 use anyhow::{Context, ensure};
 use insitu_cluster::Limits;
-use insitu_model::store::{LogStore, Snapshot, SnapshotBounds, StoreStatus, Work};
+use insitu_model::store::{DeferredCheck, LogStore, Snapshot, SnapshotBounds, StoreStatus, Work};
 use insitu_storage::{AgentDirectories, Scheduler, Store, StoreConfig, start_wait};
 use insitu_trust::{Node, TrustStore, Verifier};
 use parking_lot::RwLock;
@@ -109,6 +109,14 @@ impl LogStore for ReloadableStore {
     fn open_early_snapshot(&self, work: Arc<Work>) -> Arc<dyn Snapshot> {
         self.wait_for_labels(&work);
         self.get_store().open_early_snapshot(work)
+    }
+
+    fn open_unchecked_snapshot(
+        &self,
+        work: Arc<Work>,
+    ) -> (Arc<dyn Snapshot>, Option<DeferredCheck>) {
+        self.wait_for_labels(&work);
+        self.get_store().open_unchecked_snapshot(work)
     }
 
     fn reopen_snapshot(&self, work: Arc<Work>, bounds: &SnapshotBounds) -> Arc<dyn Snapshot> {

@@ -3,6 +3,7 @@
 //! The kernel queues an event before the call that causes it returns. A watch is on an inode, so it sees a write through any
 //! link. A write through a memory map has an event only when the map is closed.
 
+use super::idle_files::is_idle;
 use crate::generation::Generation;
 use crate::stamp::{FileId, Stamp};
 use foldhash::{HashMap, HashSet};
@@ -15,8 +16,7 @@ use std::sync::{LazyLock, OnceLock};
 
 /// Fewer files are not worth an inotify instance, of which a user has 128 by default.
 const MIN_FILE_COUNT: usize = 32;
-/// In microseconds. A file that was modified more recently may still have its writer.
-const MIN_IDLE_TIME: i64 = 60_000_000;
+
 /// The `f_type` of statfs(2) for ext4, XFS, Btrfs, F2FS, ZFS and tmpfs, whose files change only through this kernel.
 const LOCAL_FILE_SYSTEMS: [u32; 6] = [
     0xef53,
@@ -73,20 +73,18 @@ impl Watches {
         let mut paths = HashSet::default();
         // The lock's holder may be blocked by a disk.
         let mut watched = self.files.try_lock()?;
-        let (now, mut is_local) = (crate::observe::read_clock(), HashMap::default());
-        let mut is_idle = |file: &&Generation| {
+        let mut is_local = HashMap::default();
+        let mut is_watchable = |file: &&Generation| {
             let has_local_type = || {
                 let file_system = rustix::fs::statfs(&file.real_path);
                 file_system.is_ok_and(|it| LOCAL_FILE_SYSTEMS.contains(&(it.f_type as u32)))
             };
             // A write through a memory map has no event, and a logger may map a plain file.
             file.is_compressed
-                && file.fingerprint.is_settled
-                && now.saturating_sub(file.modified) > MIN_IDLE_TIME
-                && !file.is_remote()
+                && is_idle(file)
                 && *(is_local.entry(file.get_file_id().0)).or_insert_with(has_local_type)
         };
-        let files = Vec::from_iter(files.filter(&mut is_idle).take(*MAX_WATCH_COUNT));
+        let files = Vec::from_iter(files.filter(&mut is_watchable).take(*MAX_WATCH_COUNT));
         if files.len() < MIN_FILE_COUNT && watched.is_empty() {
             return Some(paths);
         }

@@ -122,6 +122,22 @@ impl LineContent {
         }
     }
 
+    /// The strings without the text, with positions in the text counted from its start. Lines of one layout have the same.
+    pub fn split_strings(&self) -> (LineContent, &[u8]) {
+        let text = self.get_text();
+        let strings = &self.0[..self.0.len() - text.len()];
+        let mut mirrored = Vec::with_capacity(strings.len() + STRING_COUNT);
+        mirror_positions(strings, text.len(), &mut mirrored);
+        (LineContent(mirrored.into()), text)
+    }
+
+    /// Reverses [`Self::split_strings`]. `buffer` saves an allocation.
+    pub fn join_text(&self, text: &[u8], buffer: &mut Vec<u8>) -> LineContent {
+        buffer.clear();
+        mirror_positions(&self.0, text.len(), buffer);
+        LineContent([buffer, text].concat().into())
+    }
+
     /// In memory and on the wire.
     pub fn get_size_bytes(&self) -> usize {
         self.0.len()
@@ -137,6 +153,19 @@ impl LineContent {
         let mut rest = &self.0[..];
         (0..count).for_each(|_| _ = read_string(&mut rest));
         rest
+    }
+}
+
+/// Appends `strings` to `output`, with each position in a text of `text_length` counted from its other end.
+fn mirror_positions(mut strings: &[u8], text_length: usize, output: &mut Vec<u8>) {
+    while let Some(code) = read_varint(&mut strings) {
+        write_varint(output, code);
+        if code % 2 == 1 {
+            output.extend(strings.split_off(..(code / 2) as usize).unwrap_or_default());
+        } else if code > 0 {
+            let position = read_varint(&mut strings).unwrap_or_default();
+            write_varint(output, (text_length as u64).wrapping_sub(position));
+        }
     }
 }
 
@@ -197,7 +226,10 @@ mod tests {
         };
         assert!(LineContent::from(shared).get_size_bytes() < text.len() + 10);
         for fields in [absent, empty, full, shared] {
-            assert_eq!(LineContent::from(fields).get_fields(), fields);
+            let content = LineContent::from(fields);
+            assert_eq!(content.get_fields(), fields);
+            let (strings, text) = content.split_strings();
+            assert_eq!(strings.join_text(text, &mut Vec::new()).0, content.0);
         }
     }
 

@@ -1,5 +1,6 @@
 //! The encoding of a trace's lines in text frames, and their sizes.
 
+use super::runs::{RUN_TAG, RunWriter, read_run};
 use crate::codec::{append_value, take_value};
 use crate::{Frame, FrameKind, MAX_TEXT_FRAME_BYTES, NodeIndex, WireError, tag_struct};
 use insitu_join::TraceEvent;
@@ -7,7 +8,7 @@ use insitu_model::record::Line;
 use insitu_query::Micros;
 use std::cmp::Reverse;
 
-/// One record of a text frame: its three values, one after another.
+/// A record of a text frame is these three values, or a run of many lines.
 pub struct TraceLine {
     pub fingerprint: [u8; 8],
     pub node: NodeIndex,
@@ -19,35 +20,53 @@ pub struct LineWriter {
     node: NodeIndex,
     frames: Vec<Frame>,
     text: Vec<u8>,
+    /// Takes the place of `text` if the client reads runs.
+    run: Option<RunWriter>,
 }
 
 impl LineWriter {
-    pub fn new(node: NodeIndex) -> LineWriter {
+    /// `writes_runs` is [`crate::Query::reads_line_runs`].
+    pub fn new(node: NodeIndex, writes_runs: bool) -> LineWriter {
         LineWriter {
             node,
             frames: Vec::new(),
             text: Vec::new(),
+            run: writes_runs.then(RunWriter::default),
         }
     }
 
-    pub fn add_line(&mut self, fingerprint: u64, line: &Line) {
-        append_value(&fingerprint.to_le_bytes(), &mut self.text);
-        append_value(&self.node, &mut self.text);
-        append_value(line, &mut self.text);
-        if self.text.len() >= MAX_TEXT_FRAME_BYTES {
+    pub fn add_line(&mut self, fingerprint: u64, line: Line) {
+        match &mut self.run {
+            Some(run) => run.add_line(fingerprint, line),
+            None => {
+                append_value(&fingerprint.to_le_bytes(), &mut self.text);
+                append_value(&self.node, &mut self.text);
+                append_value(&line, &mut self.text);
+            }
+        }
+        if self.get_length() >= MAX_TEXT_FRAME_BYTES {
             self.finish_frame();
         }
     }
 
     pub fn into_frames(mut self) -> Vec<Frame> {
-        if !self.text.is_empty() {
+        if self.get_length() > 0 {
             self.finish_frame();
         }
         self.frames
     }
 
+    fn get_length(&self) -> usize {
+        self.run
+            .as_ref()
+            .map_or(self.text.len(), RunWriter::get_length)
+    }
+
     fn finish_frame(&mut self) {
-        let mut text = std::mem::take(&mut self.text);
+        let mut text = match &mut self.run {
+            Some(run) => std::mem::take(run).into_record(self.node),
+            None => std::mem::take(&mut self.text),
+        };
         text.shrink_to_fit();
         self.frames
             .push(Frame::new(self.node, FrameKind::Text, text));
@@ -57,12 +76,24 @@ impl LineWriter {
 pub fn visit_lines(frame: Frame, mut visit: impl FnMut(TraceLine)) -> Result<(), WireError> {
     let text = frame.into_decompressed()?;
     let mut rest = &text[..];
-    while !rest.is_empty() {
+    let mut visit = |fingerprint, node, line| {
         visit(TraceLine {
-            fingerprint: take_value(&mut rest)?,
-            node: take_value(&mut rest)?,
-            line: take_value(&mut rest)?,
-        });
+            fingerprint,
+            node,
+            line,
+        })
+    };
+    while let [tag, after_tag @ ..] = rest {
+        if *tag == RUN_TAG {
+            rest = after_tag;
+            read_run(&mut rest, &mut visit).ok_or(WireError::Malformed)?;
+        } else {
+            visit(
+                take_value(&mut rest)?,
+                take_value(&mut rest)?,
+                take_value(&mut rest)?,
+            );
+        }
     }
     Ok(())
 }
@@ -139,5 +170,110 @@ impl TraceSize {
         }
         self.event_count += event_count;
         self.byte_count += byte_count;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use insitu_model::record::{ContentFields, EventId, LineIds, LineKey};
+    use insitu_model::timeline::LoggedDuration;
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    fn draw_line(rng: &mut StdRng) -> (u64, Line) {
+        let extremes = [0, 1, 1 << 41, u64::MAX, 1 << 63, rng.random()];
+        let [time, offset, position, fingerprint] =
+            [(); 4].map(|()| extremes[rng.random_range(0..6)]);
+        let text = format!(
+            "span={:08x} {}",
+            rng.random::<u32>(),
+            "x".repeat(rng.random_range(0..300))
+        );
+        let path = "/logs".repeat([1, 200][rng.random_range(0..2)]);
+        let content = ContentFields {
+            span_id: rng.random_bool(0.8).then(|| &text[5..13]),
+            service: "api",
+            path: &path,
+            text: text.as_bytes(),
+            ..ContentFields::default()
+        };
+        let line = Line {
+            key: LineKey {
+                time: time as Micros,
+                node: "node-1".into(),
+                id: EventId {
+                    generation: rng.random_range(0..2),
+                    offset,
+                },
+            },
+            position,
+            steps: rng.random_range(0..2),
+            content: content.into(),
+            duration: rng.random_bool(0.3).then(|| LoggedDuration {
+                length: rng.random_range(0..3),
+                starts_at_event: rng.random(),
+                is_from_proxy: false,
+            }),
+            ids: rng.random_bool(0.1).then(Box::<LineIds>::default),
+            stream: 3,
+            resolution: Default::default(),
+            level: None,
+            parts: Vec::new(),
+            is_unterminated: false,
+            is_last_in_file: false,
+            is_matched: false,
+            is_context: false,
+            placement: Default::default(),
+            columns: Default::default(),
+        };
+        (fingerprint, line)
+    }
+
+    fn write_lines(lines: &[(u64, Line)], writes_runs: bool) -> Vec<Frame> {
+        let mut writer = LineWriter::new(7, writes_runs);
+        (lines.iter().cloned()).for_each(|(fingerprint, line)| writer.add_line(fingerprint, line));
+        writer.into_frames()
+    }
+
+    #[test]
+    fn runs_and_single_lines_round_trip_in_concatenated_frames() {
+        let mut rng = StdRng::seed_from_u64(1);
+        let expected = Vec::from_iter((0..3_000).map(|_| draw_line(&mut rng)));
+        let chunks = [
+            &expected[..2_900],
+            &expected[2_900..2_950],
+            &expected[2_950..],
+        ];
+        let frames = (chunks.into_iter().zip([true, false, true]))
+            .flat_map(|(lines, writes_runs)| write_lines(lines, writes_runs));
+        let mut lines = Vec::new();
+        for frame in Frame::pack(frames.collect(), false) {
+            let add_line = |it: TraceLine| {
+                assert_eq!(it.node, 7);
+                lines.push((u64::from_le_bytes(it.fingerprint), it.line));
+            };
+            visit_lines(frame, add_line).unwrap();
+        }
+        assert_eq!(lines, expected);
+    }
+
+    #[test]
+    fn cut_run_is_malformed_and_altered_run_does_not_panic() {
+        let mut rng = StdRng::seed_from_u64(2);
+        let bytes = write_lines(&[(); 8].map(|()| draw_line(&mut rng)), true)
+            .remove(0)
+            .bytes;
+        let read = |bytes: Vec<u8>| {
+            visit_lines(Frame::new(7, FrameKind::Text, bytes), |it| {
+                _ = it.line.content.get_fields()
+            })
+        };
+        for index in 1..bytes.len() {
+            assert!(read(bytes[..index].to_vec()).is_err());
+            let mut altered = bytes.to_vec();
+            altered[index] = rng.random();
+            let _ = read(altered);
+        }
     }
 }

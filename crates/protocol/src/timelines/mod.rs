@@ -5,6 +5,7 @@
 
 mod lines;
 mod matcher;
+mod runs;
 
 pub use lines::{LineWriter, TraceSize, get_trace_event, is_unpaired, measure_line, visit_lines};
 pub use matcher::Matcher;

@@ -142,7 +142,7 @@ fn read_format(
 /// No lock is held during a read.
 #[derive(Default)]
 pub struct ScanCache {
-    entries: Mutex<HashMap<u64, Entry>>,
+    entries: Mutex<HashMap<u64, Box<Entry>>>,
     pub boundaries: Boundaries,
 }
 
@@ -197,9 +197,11 @@ impl ScanCache {
             chunks: BTreeMap::new(),
         };
         let mut entries = self.entries.lock();
-        let entry = entries.entry(generation.id).or_insert_with(create_entry);
+        let entry = entries
+            .entry(generation.id)
+            .or_insert_with(|| Box::new(create_entry()));
         if has_changed || entry.generation.source_index != generation.source_index {
-            *entry = create_entry();
+            **entry = create_entry();
         } else if !Arc::ptr_eq(&entry.generation, generation) {
             if entry
                 .generation

@@ -6,6 +6,7 @@
 
 mod before_query;
 mod piece_checksums;
+mod scan_pacer;
 
 pub use before_query::CheckedFiles;
 

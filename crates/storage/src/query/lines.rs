@@ -10,7 +10,7 @@ use crate::pool::{COMPRESSED_BLOCK_COST, Cost, TASK_COST};
 use crate::query::lines::last_search::LastSearch;
 use crate::query::node_snapshot::NodeSnapshot;
 use crate::snapshot::log_file::{LogFile, Part};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use insitu_formats::Event;
 use insitu_index::codec::IndexError;
 use insitu_index::events::{LocatedEvent, Locator};
@@ -56,14 +56,14 @@ impl NodeSnapshot {
         }
     }
 
-    /// A function that finds the position of a key, unless its generation is not in the snapshot.
-    pub(super) fn index_positions(&self) -> impl Fn(&LineKey) -> Option<Position> + use<> {
-        let file_indexes: HashMap<u64, usize> = self
-            .files
-            .iter()
-            .enumerate()
-            .map(|(index, file)| (file.get_generation_id(), index))
-            .collect();
+    /// A function that finds the position of one of `keys`, unless its generation is not in the snapshot.
+    pub(super) fn index_positions(
+        &self,
+        keys: &[LineKey],
+    ) -> impl Fn(&LineKey) -> Option<Position> + use<> {
+        let ids = HashSet::from_iter(keys.iter().map(|key| key.id.generation));
+        let all_ids = self.files.iter().map(LogFile::get_generation_id).zip(0..);
+        let file_indexes = HashMap::from_iter(all_ids.filter(|(id, _)| ids.contains(id)));
         move |key| Some((*file_indexes.get(&key.id.generation)?, key.id.offset))
     }
 
@@ -74,7 +74,7 @@ impl NodeSnapshot {
         context: usize,
         search: Option<&LastSearch>,
     ) -> Vec<Line> {
-        let find_position = self.index_positions();
+        let find_position = self.index_positions(keys);
         let mut requests: Vec<(Position, usize)> = keys
             .iter()
             .enumerate()

@@ -4,12 +4,13 @@ use crate::query::aggregates::last_count::LastCount;
 use crate::query::lines::last_search::LastSearch;
 use crate::query::report::findings::Findings;
 use crate::query::scan::scanned_range::ScannedRange;
-use crate::shared::Shared;
+use crate::shared::{Shared, reserve_file_state};
 use crate::snapshot::deleted_logs::view::DeletionView;
 use crate::snapshot::layout::Layout;
 use crate::snapshot::log_file::LogFile;
 use foldhash::HashMap;
 use insitu_index::SegmentUse;
+use insitu_memory::Reservation;
 use insitu_model::links::QueryFields;
 use insitu_model::store::Work;
 use insitu_query::Micros;
@@ -32,6 +33,8 @@ pub struct NodeSnapshot {
     pub files: Vec<LogFile>,
     /// Newest first.
     pub segments: Arc<[SegmentUse]>,
+    /// For `files`.
+    pub reservation: Arc<Reservation>,
     pub deletions: Arc<DeletionView>,
     pub fields: OnceLock<Arc<QueryFields>>,
     /// See [`Snapshot::allow_assumptions`]. The snapshots that replace this one share it.
@@ -46,11 +49,18 @@ pub struct NodeSnapshot {
     pub last_count: Mutex<Option<LastCount>>,
 }
 
+impl Drop for NodeSnapshot {
+    fn drop(&mut self) {
+        (self.shared.layout_cache).set_spare_files(std::mem::take(&mut self.files));
+    }
+}
+
 impl NodeSnapshot {
     pub fn new(shared: Arc<Shared>, work: Arc<Work>, layout: Layout) -> NodeSnapshot {
         let findings = Arc::new(Mutex::new(Findings::new(&layout.listing)));
         let segments = shared.layout_cache.get_segment_uses(&layout.files);
         NodeSnapshot {
+            reservation: Arc::new(reserve_file_state(size_of_val(&*layout.files))),
             shared,
             work,
             time: layout.time,

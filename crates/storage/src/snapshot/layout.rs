@@ -52,6 +52,7 @@ impl Layout {
         let segments = shared.index.get_segments();
         let (time, started) = (get_current_time(), Instant::now());
         let mut listing = shared.list_all_files(is_urgent);
+        let mut spare_files = shared.layout_cache.take_spare_files().into_iter();
         let has_all_files = groups.is_none() && bounds.is_none();
         // Only a layout of all files can record their changes.
         if !has_all_files && shared.deleted_logs.has_unrecorded_change(&listing) {
@@ -71,14 +72,21 @@ impl Layout {
         let (mut files, mut new_layouts) = (Vec::with_capacity(file_count), Vec::new());
         for (stream_index, stream) in listing.streams.iter().enumerate() {
             let first_index = files.len();
-            let create_file = |layout| LogFile::new(layout, listing.clone(), stream_index as u32);
+            let stream_index = stream_index as u32;
             for generation in &stream.generations {
+                let spare = spare_files.next();
                 let bound = bounds.and_then(|bounds| bounds.get(&generation.id));
-                if let Some(layout) = cached.get_layout(files.len(), generation)
+                if let Some(file) = cached.get_file(files.len(), generation)
                     && bound
                         .is_none_or(|it| it.is_settled && Path::new(&it.path) == generation.path)
                 {
-                    files.push(create_file(layout.clone()));
+                    let layout = (&file.layout, file.outline);
+                    files.push(LogFile::from_shared(
+                        layout,
+                        spare,
+                        listing.clone(),
+                        stream_index,
+                    ));
                     continue;
                 }
                 let is_compared = generation.is_compressed
@@ -92,7 +100,7 @@ impl Layout {
                 if layout.get_summary().is_some() {
                     new_layouts.push((files.len(), layout.clone()));
                 }
-                let file = create_file(layout);
+                let file = LogFile::new(layout, listing.clone(), stream_index);
                 if is_compared {
                     shared.checked_files.add_compared_file(&file);
                 }
@@ -102,6 +110,7 @@ impl Layout {
             order_files(stream_files, first_index, stream, &shared.scan_cache, work);
         }
         if has_all_files {
+            shared.reserve_file_memory(files.len());
             (shared.deleted_logs).record_listing(
                 &files,
                 &listing,
@@ -147,7 +156,7 @@ fn read_new_starts(
 ) {
     let generations = listing.streams.iter().flat_map(|it| &it.generations);
     let is_new = |&(index, generation): &(usize, &Arc<Generation>)| {
-        cached.get_layout(index, generation).is_none()
+        cached.get_file(index, generation).is_none()
             && segments.get_extents(generation.id).is_empty()
             && !shared.scan_cache.has_entry(generation)
     };

@@ -14,10 +14,16 @@ use std::cell::LazyCell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+/// Fewer files stay in the processor's cache.
+const MIN_SPARE_FILE_COUNT: usize = 64;
+
 #[derive(Default)]
 pub struct LayoutCache {
     files: Mutex<Arc<CachedFiles>>,
     segment_uses: Mutex<Option<Arc<CachedUses>>>,
+    /// Those of a query that has ended. The next one takes them over, since counting a reference to each file's layout
+    /// would miss the processor's cache twice for each.
+    spare_files: Mutex<Vec<LogFile>>,
 }
 
 /// The shared layouts of one listing.
@@ -32,10 +38,12 @@ pub struct CachedFiles {
 }
 
 #[derive(Clone)]
-struct CachedFile {
+pub struct CachedFile {
     /// Of the generation, which `layout` keeps allocated.
     address: usize,
-    layout: Arc<FileLayout>,
+    pub layout: Arc<FileLayout>,
+    /// That of the layout's summary.
+    pub outline: FileOutline,
 }
 
 struct CachedUses {
@@ -128,13 +136,9 @@ pub fn add_summary(
 impl CachedFiles {
     /// The layout of `generation`, which has `index` in the listing that these files were selected for.
     #[inline]
-    pub fn get_layout(
-        &self,
-        index: usize,
-        generation: &Arc<Generation>,
-    ) -> Option<&Arc<FileLayout>> {
+    pub fn get_file(&self, index: usize, generation: &Arc<Generation>) -> Option<&CachedFile> {
         let file = self.entries.get(index)?.as_ref()?;
-        (file.address == get_address(generation)).then_some(&file.layout)
+        (file.address == get_address(generation)).then_some(file)
     }
 
     /// A copy with `layouts`, each with the index of its generation in the listing.
@@ -142,7 +146,12 @@ impl CachedFiles {
         let mut entries = self.entries.clone();
         for (index, layout) in layouts {
             let address = get_address(&layout.content.generation);
-            entries[index] = Some(CachedFile { address, layout });
+            let outline = layout.get_summary().map(|summary| summary.outline);
+            entries[index] = outline.map(|outline| CachedFile {
+                address,
+                layout,
+                outline,
+            });
         }
         CachedFiles {
             file_set_id: self.file_set_id,
@@ -200,6 +209,16 @@ impl LayoutCache {
         // Replaced segments stay open for as long as a use has them.
         if !Arc::ptr_eq(&previous.segments, &files.segments) {
             let _uses = self.segment_uses.lock().take();
+        }
+    }
+
+    pub fn take_spare_files(&self) -> Vec<LogFile> {
+        std::mem::take(&mut self.spare_files.lock())
+    }
+
+    pub fn set_spare_files(&self, files: Vec<LogFile>) {
+        if files.len() >= MIN_SPARE_FILE_COUNT {
+            let _previous = std::mem::replace(&mut *self.spare_files.lock(), files);
         }
     }
 

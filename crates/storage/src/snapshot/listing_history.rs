@@ -136,8 +136,7 @@ impl State {
                 if is_stale && !generation.is_compressed && !generation.is_remote() {
                     file.write_state = watches.watch_file(&generation.path, generation.file_size);
                 }
-                file.stream.generations.clear();
-                file.stream.generations.push(generation.clone());
+                file.stream.generations = vec![generation.clone()];
                 (file.listed_time, file.vanished_time) = (now, None);
             }
         }

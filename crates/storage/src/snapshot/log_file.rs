@@ -84,8 +84,31 @@ impl Part {
 
 impl LogFile {
     pub fn new(layout: Arc<FileLayout>, listing: Arc<Listing>, stream_index: u32) -> LogFile {
+        let outline = layout.get_summary().map(|summary| summary.outline);
+        LogFile::from_outline((layout, outline), listing, stream_index)
+    }
+
+    /// Like [`Self::new`], and reads nothing of `layout`. It takes over the reference of `spare` if that has the same.
+    #[inline]
+    pub fn from_shared(
+        (layout, outline): (&Arc<FileLayout>, FileOutline),
+        spare: Option<LogFile>,
+        listing: Arc<Listing>,
+        stream_index: u32,
+    ) -> LogFile {
+        let spare = (spare.map(|file| file.layout)).filter(|spare| Arc::ptr_eq(spare, layout));
+        let layout = spare.unwrap_or_else(|| layout.clone());
+        LogFile::from_outline((layout, Some(outline)), listing, stream_index)
+    }
+
+    #[inline]
+    fn from_outline(
+        (layout, outline): (Arc<FileLayout>, Option<FileOutline>),
+        listing: Arc<Listing>,
+        stream_index: u32,
+    ) -> LogFile {
         LogFile {
-            outline: layout.get_summary().map(|summary| summary.outline),
+            outline,
             layout,
             stream_index,
             listing,
@@ -95,6 +118,11 @@ impl LogFile {
             has_matches: AtomicBool::new(false),
             has_waited: AtomicBool::new(false),
         }
+    }
+
+    /// The same file without a query's state.
+    pub fn share_layout(&self) -> LogFile {
+        LogFile::new(self.layout.clone(), self.listing.clone(), self.stream_index)
     }
 
     /// `None` unless the layout is shared, and so has only indexed parts.
@@ -232,7 +260,7 @@ impl LogFile {
             oldest_scanned_time: self.oldest_scanned_time.load(Ordering::Relaxed).into(),
             has_matches: self.has_matches.load(Ordering::Relaxed).into(),
             has_waited: self.has_waited.load(Ordering::Relaxed).into(),
-            ..LogFile::new(self.layout.clone(), self.listing.clone(), self.stream_index)
+            ..self.share_layout()
         };
         if self.get_summary().is_none() {
             file.content.generation = self.content.generation.refresh_length();

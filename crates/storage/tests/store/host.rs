@@ -332,6 +332,25 @@ fn edit_of_a_growing_file_is_seen_by_the_next_query() {
 }
 
 #[test]
+fn deferred_check_fails_only_after_an_edit() {
+    let node = Node::new(60_000);
+    let store = open_without_rechecks(&node);
+    let run_check = || {
+        store
+            .open_unchecked_snapshot(Arc::default())
+            .1
+            .expect("the check is long")()
+    };
+    let path = node.logs.join("app.log");
+    let mut file = File::options().append(true).open(&path).unwrap();
+    file.write_all(&create_content(60_000..60_010)).unwrap();
+    assert!(run_check());
+    redact_and_append(&path);
+    assert!(!run_check());
+    assert_eq!(count_matches(&store, "redacted").0, 1);
+}
+
+#[test]
 fn edit_in_the_unindexed_tail_is_seen_by_the_next_query() {
     let node = Node::new(1_000);
     let store = open_without_rechecks(&node);

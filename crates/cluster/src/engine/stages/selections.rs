@@ -179,6 +179,7 @@ pub(super) async fn count_tuples(pass: &mut Pass<'_>) -> Selections {
         let divide_budget = || history.divide_budget(MAX_COORDINATOR_TUPLES);
         operator.allowances = (session.leaf.inline_allowances.get_or_init(divide_budget)).clone();
     }
+    operator.may_defer_check = pass.may_defer_checks();
     let reply = pass.scan(operator).await;
     let selections = Selections::new(key, reply, &pass.manifest);
     let weights = (selections.by_node.values()).map(|tuples| (tuples.node, tuples.get_weight()));

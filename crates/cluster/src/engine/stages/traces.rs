@@ -9,6 +9,7 @@ use super::resumption::skip_preceding_matches;
 use super::selections::{Selections, count_tuples};
 use super::timelines::emit_winners;
 use crate::engine::pass::Pass;
+use crate::engine::planner::MAX_COORDINATOR_TUPLES;
 use insitu_model::aggregate::AggregateSpec;
 use insitu_protocol::timelines::Matcher;
 use insitu_query::pattern::Pattern;
@@ -23,7 +24,11 @@ pub(super) struct Joined {
 /// Also sets the counts of the summary. `None` if the query has no pattern.
 pub(super) async fn join_pattern(pass: &mut Pass<'_>) -> Option<Joined> {
     let pattern = pass.session.leaf.statement.get_pattern()?;
-    let counted = count_tuples(pass).await;
+    let mut counted = count_tuples(pass).await;
+    let is_costly = counted.sum_weights() > MAX_COORDINATOR_TUPLES
+        || counted.measure_volume(pass, pattern).is_broad();
+    pass.confirm_before_join(is_costly).await;
+    counted.retain_counted(&pass.manifest);
     // No pair matters if all lines of the timelines have the key.
     if !pass.manifest.get_id_presence().has_keyless_events() {
         (pass.manifest).exclude_retired_outside(pass.session.leaf.get_timeline_window());

@@ -2,6 +2,7 @@
 //! of small local plain files. See journal/bugs/bug-808-edit-before-compression.md.
 
 use super::piece_checksums::{PIECE_BYTES, PieceChecksums};
+use super::scan_pacer::{ScanPacer, wait_until};
 use super::{DISK_PAUSE_FACTOR, MAX_DISK_PAUSE, MAX_STEP_DISK_WAIT, Recheck, Version};
 use crate::content::READ_BYTES;
 use crate::pool::{Cost, Pool};
@@ -20,6 +21,8 @@ use std::time::{Duration, Instant};
 
 /// The bytes of plain files that one query compares at most.
 const MAX_PLAIN_BYTES: u64 = 64 << 20;
+/// A shorter check takes less time than the round that may have to confirm it.
+const MIN_DEFERRED_BYTES: u64 = 4 << 20;
 /// Copying a piece from the page cache, and its checksum.
 const PIECE_COST: Cost = 150_000;
 /// How often a query that waits for another's comparison of an archive reports progress.
@@ -28,6 +31,19 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
 /// The versions of files that the index is known to agree with. Its lock is not held during a read.
 #[derive(Default)]
 pub struct CheckedFiles(Mutex<Versions>);
+
+/// The plain files that one query compares.
+pub struct PlainCheck {
+    /// Smallest first.
+    files: Vec<LogFile>,
+    arrival_time: Instant,
+}
+
+impl PlainCheck {
+    fn get_length(&self) -> u64 {
+        self.files.iter().map(get_indexed_length).sum()
+    }
+}
 
 /// All maps are by generation ID.
 #[derive(Default)]
@@ -40,6 +56,7 @@ struct Versions {
     archive_locks: HashMap<u64, Arc<[Mutex<()>; Priority::ALL.len()]>>,
     /// The end of the pause after slow reads of plain files.
     resume_time: Option<Instant>,
+    pacer: ScanPacer,
 }
 
 impl CheckedFiles {
@@ -53,14 +70,15 @@ impl CheckedFiles {
         versions.by_indexer = by_indexer;
     }
 
-    /// Compares the changed ones of `files` with the index, smallest first. Returns whether all their segments are still valid.
+    /// Compares the changed ones of `files` with the index. Returns whether all their segments are still valid. With
+    /// `may_defer`, it returns a long check of plain files instead of running it.
     pub fn recheck_files(
         &self,
         files: &[LogFile],
-        index: &Index,
-        pool: &Pool,
+        (index, pool): (&Index, &Pool),
         work: &Arc<Work>,
-    ) -> bool {
+        may_defer: bool,
+    ) -> (bool, Option<PlainCheck>) {
         // A read from before the listing of `files` would not prove their versions.
         let arrival_time = Instant::now();
         let versions = self.0.lock();
@@ -83,21 +101,23 @@ impl CheckedFiles {
         plain_files.retain(|file| !is_paused && !file.content.generation.is_remote());
         drop(versions);
         plain_files.sort_by_cached_key(|file| get_indexed_length(file));
-        let earlier_disk_wait = work.get_disk_wait();
         let mut total_length = 0;
-        for file in plain_files {
+        let fits = |file: &&LogFile| {
             total_length += get_indexed_length(file);
-            if total_length > MAX_PLAIN_BYTES {
-                break;
-            }
-            let max_disk_wait = earlier_disk_wait + MAX_STEP_DISK_WAIT;
-            self.recheck_plain_file(file, (index, pool), (arrival_time, max_disk_wait), work);
-            let disk_wait = work.get_disk_wait() - earlier_disk_wait;
-            if disk_wait >= MAX_STEP_DISK_WAIT {
-                let pause = MAX_DISK_PAUSE.min(disk_wait * DISK_PAUSE_FACTOR);
-                self.0.lock().resume_time = Some(Instant::now() + pause);
-                break;
-            }
+            total_length <= MAX_PLAIN_BYTES
+        };
+        let check = PlainCheck {
+            files: Vec::from_iter(
+                plain_files
+                    .into_iter()
+                    .take_while(fits)
+                    .map(LogFile::share_layout),
+            ),
+            arrival_time,
+        };
+        let is_deferred = may_defer && check.get_length() >= MIN_DEFERRED_BYTES;
+        if !is_deferred {
+            self.run_check(&check, (index, pool), work);
         }
         for file in archives {
             let generation = &file.content.generation;
@@ -112,7 +132,31 @@ impl CheckedFiles {
         let is_checked = |file: &LogFile| {
             (file.get_summary()).is_some_and(|summary| summary.is_checked.load(Ordering::Relaxed))
         };
-        (files.iter()).all(|file| is_checked(file) || has_valid_segments(file))
+        let is_valid = (files.iter()).all(|file| is_checked(file) || has_valid_segments(file));
+        (is_valid, is_deferred.then_some(check))
+    }
+
+    /// Returns whether all segments of the files of `check` are still valid.
+    pub fn run_check(
+        &self,
+        check: &PlainCheck,
+        (index, pool): (&Index, &Pool),
+        work: &Arc<Work>,
+    ) -> bool {
+        let start = (self.0.lock().pacer).plan_scan(check.get_length(), Instant::now());
+        wait_until(start, work);
+        let earlier_disk_wait = work.get_disk_wait();
+        for file in &check.files {
+            let times = (check.arrival_time, earlier_disk_wait + MAX_STEP_DISK_WAIT);
+            self.recheck_plain_file(file, (index, pool), times, work);
+            let disk_wait = work.get_disk_wait() - earlier_disk_wait;
+            if disk_wait >= MAX_STEP_DISK_WAIT {
+                let pause = MAX_DISK_PAUSE.min(disk_wait * DISK_PAUSE_FACTOR);
+                self.0.lock().resume_time = Some(Instant::now() + pause);
+                break;
+            }
+        }
+        check.files.iter().all(has_valid_segments)
     }
 
     /// A read error leaves `file` unchecked. It becomes a gap if the query reads the file.
@@ -130,6 +174,7 @@ impl CheckedFiles {
         let scan = pieces.start_scan(ranges, arrival_time);
         let read_pieces = |_: &()| {
             let (mut reader, mut buffer) = (file.content.open_reader(work), Vec::new());
+            reader.keep_pages();
             let mut compute_checksum = |piece: Range<u64>| {
                 let mut hasher = crc32fast::Hasher::new();
                 for start in piece.clone().step_by(READ_BYTES) {

@@ -23,7 +23,7 @@ impl NodeSnapshot {
         max_bytes: u64,
         search: Option<&LastSearch>,
     ) -> LinePage {
-        let find_position = self.index_positions();
+        let find_position = self.index_positions(keys);
         let mut finder = LocatorFinder::new(self);
         let measure_batch = |keys: &[LineKey]| {
             // In the order of time, keys alternate between more files than `finder` stores units of.

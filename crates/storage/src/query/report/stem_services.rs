@@ -31,11 +31,11 @@ impl NodeSnapshot {
         let streams = (self.files).chunk_by(|left, right| left.stream_index == right.stream_index);
         let files = streams
             .filter(|files| has_numbered_stem(&files[0]))
-            .flatten();
-        for file in files.filter(|file| has_stem_as_service(file)) {
-            let Some((stem_path, stem_service)) = file.get_stream().get_stem_service() else {
-                continue;
-            };
+            .filter_map(|files| Some((files, files[0].get_stream().get_stem_service()?)))
+            .filter(|(_, (_, service))| tests.iter().any(|test| test.matches(service.as_bytes())))
+            .flat_map(|(files, stem)| files.iter().zip(std::iter::repeat(stem)));
+        for (file, (stem_path, stem_service)) in files.filter(|(file, _)| has_stem_as_service(file))
+        {
             let own_service = file.get_fields().service.as_bytes();
             // A logger deletes the file without a number first.
             if tests

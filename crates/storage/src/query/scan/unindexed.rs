@@ -131,6 +131,7 @@ impl NodeSnapshot {
             work: self.work.clone(),
             time: self.time,
             listing_end: self.listing_end,
+            reservation: self.reservation.clone(),
             read_error_count: self.read_error_count,
             listing: self.listing.clone(),
             segments: group_by_segment(&files).into(),

@@ -7,6 +7,7 @@ use crate::query::plan::predicates::Predicates;
 use crate::query::plan::pruning::find_possible_steps;
 use crate::query::select::selection::{Batch, Demand, Sink};
 use crate::snapshot::log_file::LogFile;
+use foldhash::HashMap;
 use insitu_index::SegmentUse;
 use insitu_model::run_tuples::SharedTuples;
 use insitu_model::store::Tuple;
@@ -33,7 +34,7 @@ pub struct CachedSelection<'a> {
     id_fields_hash: u128,
     /// By step and by file. The derived `Debug` output of a filter has all that decides its matches.
     filter_hashes: Vec<OnceLock<u128>>,
-    file_hashes: Vec<OnceLock<u128>>,
+    file_hashes: Mutex<HashMap<usize, u128>>,
     recorded_count: AtomicUsize,
 }
 
@@ -68,7 +69,7 @@ impl<'a> CachedSelection<'a> {
             is_cacheable,
             id_fields_hash: xxh3_128(format!("{:?}", selection.ids).as_bytes()),
             filter_hashes: create_cells(selection.steps.len()),
-            file_hashes: create_cells(snapshot.files.len()),
+            file_hashes: Mutex::default(),
             recorded_count: AtomicUsize::new(0),
         }
     }
@@ -124,7 +125,7 @@ impl<'a> CachedSelection<'a> {
             }
             let facts = (file.get_fields(), file.visible_start);
             let hash_file = || xxh3_128(format!("{facts:?}").as_bytes());
-            let file_hash = *self.file_hashes[*file_index].get_or_init(hash_file);
+            let file_hash = *(self.file_hashes.lock().entry(*file_index)).or_insert_with(hash_file);
             parts.extend([extent.index as u128, file_hash]);
         }
         let bytes = Vec::from_iter(parts.into_iter().flat_map(u128::to_le_bytes));

@@ -9,8 +9,8 @@ use insitu_logfiles::{MAX_FILE_COUNT, Stream};
 use insitu_model::store::{LOG_ID_BITS, Work};
 use insitu_query::Micros;
 use insitu_streams::order::{AgeKey, FileNaming, Order, Runs, StartTimes};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 /// A position in a stream is a generation's rank above an offset of this many bits.
 const OFFSET_BITS: u32 = 41;
@@ -30,18 +30,20 @@ struct StreamOrder {
     naming: FileNaming,
     /// By the rank of the older file.
     boundaries: Vec<Boundary>,
-    runs: Runs,
+    runs: OnceLock<Runs>,
     work: Arc<Work>,
 }
 
 enum Boundary {
     Known(Order),
     /// The order depends on the tail of `older`.
-    Unread {
-        older: Box<Content>,
-        older_end: EndTime,
-        newer_start: StartTimes,
-    },
+    Unread(Box<UnreadBoundary>),
+}
+
+struct UnreadBoundary {
+    older: Content,
+    older_end: EndTime,
+    newer_start: StartTimes,
 }
 
 /// Sorts `files`, which are those of `stream` and start at `first_index` of the layout, and sets their positions.
@@ -84,7 +86,7 @@ pub fn order_files(
         Arc::new(StreamOrder {
             naming: stream.naming,
             boundaries: boundaries.collect(),
-            runs: Runs::new(files.len()),
+            runs: OnceLock::new(),
             work: work.clone(),
         })
     });
@@ -140,23 +142,24 @@ impl Boundary {
         if max_time.is_some() && get_order(max_time) == get_order(last_time) {
             return Boundary::Known(get_order(max_time));
         }
-        Boundary::Unread {
-            older: Box::new(older.content.clone()),
+        Boundary::Unread(Box::new(UnreadBoundary {
+            older: older.content.clone(),
             older_end: scan_cache.get_end_time(&older.content.generation),
             newer_start,
-        }
+        }))
     }
 }
 
 impl StreamOrder {
+    fn get_runs(&self) -> &Runs {
+        self.runs
+            .get_or_init(|| Runs::new(self.boundaries.len() + 1))
+    }
+
     fn find_order(&self, older_rank: usize) -> Order {
         let (older, older_end, newer_start) = match &self.boundaries[older_rank] {
             Boundary::Known(order) => return *order,
-            Boundary::Unread {
-                older,
-                older_end,
-                newer_start,
-            } => (older, older_end, *newer_start),
+            Boundary::Unread(it) => (&it.older, &it.older_end, it.newer_start),
         };
         if older_end.get().is_none()
             && let Ok(tail) = Tail::read(older, older.generation.length, &self.work)
@@ -178,7 +181,7 @@ impl StreamPosition {
             return self.first_index as u32;
         };
         let run_end = order
-            .runs
+            .get_runs()
             .get_run_end(self.rank, |rank| order.find_order(rank));
         let newer_count = order.boundaries.len() - run_end;
         match order.naming {
@@ -206,6 +209,6 @@ impl StreamPosition {
         };
         let find_order = |rank| order.find_order(rank);
         order.naming == FileNaming::Rotations
-            || order.runs.get_order(older_rank, find_order) == Order::Sequential
+            || order.get_runs().get_order(older_rank, find_order) == Order::Sequential
     }
 }
