@@ -158,7 +158,8 @@ test("the service graph has the same edges in both APIs", async () => {
     [edge.caller, edge.callee, edge.count, edge.error_count, edge.value.max, summary.status],
     ["gateway", "payment", 2, 1, 5, "complete"],
   );
-  const listLinks = async (parameters) => JSON.parse((await call(`/api/dependencies?${parameters}`)).body).data;
+  const listLinks = async (parameters) =>
+    JSON.parse((await call(`/api/dependencies?${parameters}`)).body).data;
   const endTs = START + 1000;
   assert.deepEqual(await listLinks(`endTs=${endTs}&lookback=60000`), [
     { parent: "gateway", child: "payment", callCount: 2 },
