@@ -71,3 +71,7 @@ The peak was 22 right answers a second, and 65% of that at nine times the load. 
 
 - I expected the payment hosts' CPU time to bound the query, as it does on one machine. At 499 the nodes compute for 7% of the count round, and for 2% of the others.
 - The 100 machines showed the tail's cause in 8 queries, and I ranked it second, after the refusals. Its rate grows with the number of nodes.
+
+## The question for the second run
+
+Do later passes that keep their nodes, the scaled round timeout, the check of edits beside the rounds and the cheaper relays remove the tail on 499 machines, and what is the longest phase then?

@@ -76,6 +76,6 @@ def reduce_log(path: Path, since: float, until: float) -> dict[str, Any]:
                 replies = json.loads(span.get("replies", "[]").replace("(", "[").replace(")", "]"))
                 rounds.append(span | {"query_id": query_id, "end": end, "replies": replies})
         elif record["level"] != "INFO":
-            event_counts[record["message"][:60]] += 1
+            event_counts[f"{record['message'][:60]} {record.get('cause', '')[:40]}".strip()] += 1
     # Columns compress better than rows.
     return {"since": since, "calls": list(zip(*calls, strict=True)), "rounds": rounds, "event_counts": event_counts}

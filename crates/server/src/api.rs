@@ -1,5 +1,6 @@
 //! The query commands over HTTP. Parameters are the CLI's flags, and the body is its NDJSON output.
 
+use crate::commands::{QUERY_COMMANDS, QueryCommand};
 use crate::error::ApiError;
 use axum::body::{Body, Bytes};
 use axum::extract::rejection::QueryRejection;
@@ -9,12 +10,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures::{StreamExt, stream};
-use insitu_client::arguments::{
-    ArgumentError, BuildQuery, CancelArguments, CompareArguments, ContextArguments,
-    FieldsArguments, GraphArguments, PatternsArguments, QueriesArguments, SearchArguments,
-    StatsArguments, StatusArguments, TraceArguments, TracesArguments, ValuesArguments,
-    parse_parameters,
-};
+use insitu_client::arguments::{ArgumentError, CancelArguments, parse_parameters};
 use insitu_client::{CancellationToken, Client, run_query};
 use insitu_model::display::EventParser;
 use insitu_model::ndjson::write_record;
@@ -33,21 +29,19 @@ const MAX_EVENT_BYTES: usize = 32 << 20;
 pub(crate) type Parameters = Result<Query<Vec<(String, String)>>, QueryRejection>;
 
 pub(crate) fn create_router() -> Router<Client> {
-    Router::new()
-        .route("/api/v1/search", get(stream_result::<SearchArguments>))
-        .route("/api/v1/traces", get(stream_result::<TracesArguments>))
-        .route("/api/v1/trace", get(stream_result::<TraceArguments>))
-        .route("/api/v1/stats", get(stream_result::<StatsArguments>))
-        .route("/api/v1/patterns", get(stream_result::<PatternsArguments>))
-        .route("/api/v1/compare", get(stream_result::<CompareArguments>))
-        .route("/api/v1/graph", get(stream_result::<GraphArguments>))
-        .route("/api/v1/fields", get(stream_result::<FieldsArguments>))
-        .route("/api/v1/values", get(stream_result::<ValuesArguments>))
-        .route("/api/v1/context", get(stream_result::<ContextArguments>))
-        .route("/api/v1/status", get(stream_result::<StatusArguments>))
-        .route("/api/v1/queries", get(stream_result::<QueriesArguments>))
+    let add_route = |router: Router<Client>, command: &'static QueryCommand| {
+        let handler = async |State(client): State<Client>, parameters: Parameters| {
+            stream_query(client, parameters?.0, command.build_query).await
+        };
+        router.route(&format!("/api/v1/{}", command.name), get(handler))
+    };
+    (QUERY_COMMANDS.iter().fold(Router::new(), add_route))
+        .route(
+            "/api/v1/openapi.json",
+            get(async || Json(crate::openapi::build_document())),
+        )
         .route("/api/v1/source", get(describe_source))
-        .route("/api/v1/cancel", post(stream_result::<CancelArguments>))
+        .route("/api/v1/cancel", post(cancel_query))
         .route(
             "/api/v1/decode",
             post(decode_event).layer(DefaultBodyLimit::max(MAX_EVENT_BYTES)),
@@ -73,11 +67,11 @@ async fn describe_source(State(client): State<Client>) -> Json<Value> {
     Json(json!({ "saved": saved }))
 }
 
-async fn stream_result<Arguments: BuildQuery>(
+async fn cancel_query(
     State(client): State<Client>,
     parameters: Parameters,
 ) -> Result<Response, ApiError> {
-    stream_query(client, parameters?.0, parse_parameters::<Arguments>).await
+    stream_query(client, parameters?.0, parse_parameters::<CancelArguments>).await
 }
 
 /// A slow reader slows the query down, and one that disconnects cancels it, since the body owns the receiver.

@@ -7,14 +7,18 @@
 mod alerts;
 mod api;
 mod assets;
+mod commands;
 mod csv;
 mod error;
 mod guard;
 mod jaeger;
+mod mcp;
+mod openapi;
 mod rules;
 mod rules_api;
 
 pub use alerts::{Alertmanager, AlertmanagerError};
+pub use mcp::serve_mcp;
 pub use rules::RulesFile;
 
 use axum::middleware::from_fn_with_state;

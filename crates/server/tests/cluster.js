@@ -7,7 +7,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 
-const BINARY = process.env.INSITU_BINARY ?? join(import.meta.dirname, "../../../target/debug/insitu");
+export const BINARY = process.env.INSITU_BINARY ?? join(import.meta.dirname, "../../../target/debug/insitu");
 
 // On an overloaded machine, the default would name healthy nodes as missing.
 process.env.INSITU_STALL_TIMEOUT = "30s";

@@ -8,6 +8,7 @@ mod departures;
 mod generate;
 mod init;
 mod local;
+mod mcp;
 mod node;
 mod operator;
 mod pool;
@@ -54,6 +55,8 @@ pub enum Command {
     Show(show::Arguments),
     /// Serve the web UI and the HTTP APIs
     Serve(serve::Arguments),
+    /// Offer the query commands to an assistant, as an MCP server on stdin and stdout
+    Mcp(mcp::Arguments),
     /// Print the completion script for a shell
     Completions(completions::Arguments),
     /// Run the daemon that indexes this server's logs and answers queries
@@ -95,6 +98,7 @@ impl Command {
             Command::Run(arguments) => block_on(run::run(arguments)),
             Command::Show(arguments) => show::run(arguments),
             Command::Serve(arguments) => serve::run(arguments),
+            Command::Mcp(arguments) => mcp::run(arguments),
             Command::Completions(arguments) => completions::run(arguments),
             Command::Agent(arguments) => agent::run(arguments),
             Command::Demo(arguments) => block_on(demo::run(arguments)),

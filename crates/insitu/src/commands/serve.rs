@@ -7,7 +7,7 @@ use insitu_server::{Alertmanager, RulesFile, Server, ServerConfig};
 use insitu_trust::Credential;
 use std::io::Write;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
@@ -72,20 +72,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
         .iter()
         .map(|url| Alertmanager::new(url));
     let alertmanagers = alertmanagers.collect::<Result<_, _>>()?;
-    let client = match &arguments.from {
-        Some(path) => saved_cluster::start_cluster(path)?,
-        None => {
-            let setup = ClientSetup::load(arguments.config.as_deref())?;
-            let credential = setup.credential.clone();
-            let client = setup.create_client()?;
-            tokio::spawn(reload_credential(
-                client.clone(),
-                credential,
-                arguments.config,
-            ));
-            client
-        }
-    };
+    let client = start_client(arguments.config, arguments.from.as_deref())?;
     let server = Server::bind(ServerConfig {
         listen: arguments.listen,
         token: arguments.token,
@@ -102,6 +89,21 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
         () = stop_signal => {}
     }
     Ok(ExitStatus::Complete)
+}
+
+/// A client of the saved result at `saved_path` if there is one, and else one that follows its credential's renewals.
+pub(super) fn start_client(
+    config_path: Option<PathBuf>,
+    saved_path: Option<&Path>,
+) -> anyhow::Result<Client> {
+    if let Some(path) = saved_path {
+        return saved_cluster::start_cluster(path);
+    }
+    let setup = ClientSetup::load(config_path.as_deref())?;
+    let credential = setup.credential.clone();
+    let client = setup.create_client()?;
+    tokio::spawn(reload_credential(client.clone(), credential, config_path));
+    Ok(client)
 }
 
 /// Gives `client` each new valid credential of the config at `config_path`. Running queries keep the old one.
