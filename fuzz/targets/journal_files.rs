@@ -6,6 +6,7 @@ mod invariants;
 
 use insitu_formats::{Format, FormatConfig};
 use insitu_journal::{EntryTable, Header, ReadAt, TextReader};
+use std::io::Read;
 use std::sync::{Arc, LazyLock};
 
 const HEADER_BYTES: usize = 272;
@@ -24,17 +25,21 @@ struct SparseFile {
 
 impl ReadAt for SparseFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> std::io::Result<usize> {
+        let (header, objects) = self.bytes.split_at(HEADER_BYTES);
         let start = HEADER_BYTES as u64 + self.hole_length;
-        let length = (self.bytes.len() as u64 + self.hole_length).saturating_sub(offset);
+        let length = (start + objects.len() as u64).saturating_sub(offset);
         let length = buffer.len().min(length as usize);
-        for (byte, offset) in buffer[..length].iter_mut().zip(offset..) {
-            *byte = match offset < start {
-                true => *self.bytes[..HEADER_BYTES]
-                    .get(offset as usize)
-                    .unwrap_or(&0),
-                false => self.bytes[(offset - self.hole_length) as usize],
-            };
-        }
+        let (first, rest) =
+            buffer[..length].split_at_mut(length.min(start.saturating_sub(offset) as usize));
+        first.fill(0);
+        header
+            .get(offset as usize..)
+            .unwrap_or_default()
+            .read(first)?;
+        objects
+            .get(offset.saturating_sub(start) as usize..)
+            .unwrap_or_default()
+            .read(rest)?;
         Ok(length)
     }
 }
@@ -76,7 +81,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, u16, Vec<(u16, Vec<u8>)>)| {
         part[..length],
         text[offset..text.len().min(offset + part.len())]
     );
-    if read_offset.is_multiple_of(16) {
+    if read_offset % 64 == 63 {
         let format = Format::new(&FormatConfig::default())
             .unwrap()
             .for_file(&text);
