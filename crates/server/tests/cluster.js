@@ -61,16 +61,25 @@ export async function startCluster(source, serverEnvironment = {}) {
     ...hostNames,
   );
   const servers = [serve];
+  /** Starts a further server, and returns its URL. */
+  const startServer = async (...flags) => {
+    servers.push(await startCommand({}, "serve", "--listen", "127.0.0.1:0", ...flags));
+    return new URL(servers.at(-1).line.split(" ")[1]);
+  };
   return {
     config,
+    startServer,
     /** Starts a second server with a self-signed certificate, and returns its URL. */
-    async startTlsServer() {
+    startTlsServer() {
       const [certificate, key] = ["certificate.pem", "key.pem"].map((name) => join(directory, name));
       const request = ["req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=localhost"];
       execFileSync("openssl", [...request, "-out", certificate, "-keyout", key], { stdio: "pipe" });
-      const flags = ["--listen", "127.0.0.1:0", "--tls-certificate", certificate, "--tls-key", key];
-      servers.push(await startCommand({}, "serve", "--config", config, ...flags));
-      return new URL(servers.at(-1).line.split(" ")[1]);
+      return startServer("--config", config, "--tls-certificate", certificate, "--tls-key", key);
+    },
+    /** Returns the path of a new file that is removed with the cluster. */
+    writeFile(name, text) {
+      appendFileSync(join(directory, name), text);
+      return join(directory, name);
     },
     appendBytes,
     appendEvents,

@@ -40,7 +40,7 @@ test("2,000 nodes take one line of coverage until it is opened, beside a trace o
     }
     await route.fulfill({ response, body: records.map((record) => `${JSON.stringify(record)}\n`).join("") });
   };
-  await ui.page.route("**/api/v1/*", growResult);
+  await ui.page.route(/api\/v1\/(?!source)/, growResult);
   context.after(() => ui.page.unrouteAll({ behavior: "ignoreErrors" }));
   await ui.page.addInitScript(() => {
     const observer = new MutationObserver(() => {

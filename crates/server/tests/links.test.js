@@ -89,9 +89,9 @@ async function openRow({ label, count, href }, command) {
   return ui.runCli(command, ui.getParameter("query")).slice(0, -1);
 }
 
-test("a group of traces opens exactly its traces, or has no link", async () => {
+test("a group of traces opens exactly its traces", async () => {
   for (const [panel, by, expected] of [
-    ["#origins", "", { checkout: false, payment: true }],
+    ["#origins", "", { checkout: true, payment: true }],
     ["#groups", "service", { checkout: true }],
     ["#groups", "parent_span_id", { ["a".repeat(16)]: true, "(absent)": true }],
   ]) {
@@ -107,13 +107,13 @@ test("a group of traces opens exactly its traces, or has no link", async () => {
 test("a group of traces does not open as many other traces", async () => {
   await ui.openQuery("{rejected}", { by: "tenant" });
   const rows = await listRows("#groups");
-  assert.deepEqual(
-    rows.map(({ label, href }) => [label, Boolean(href)]),
-    [
-      ["north", false],
-      ["south", true],
-    ],
-  );
+  const opened = [];
+  for (const row of rows)
+    opened.push([row.label, ...(await openRow(row, "traces")).map(({ trace_id }) => trace_id)]);
+  assert.deepEqual(opened, [
+    ["north", getTraceId(700)],
+    ["south", getTraceId(701)],
+  ]);
 });
 
 test("a bar of traces opens only if its window has just the traces that it counted", async () => {

@@ -1,11 +1,21 @@
 // Calls the HTTP API with the token that `insitu serve` printed.
 
+import { replaceFlags } from "./notices.js";
+import { encodeParameters } from "./url.js";
+
 /** @import { Field, Line, Progress, Result, ResultRecord, Trace } from "./records" */
 /** @import { Parameters } from "./url.js" */
 
 const TOKEN_KEY = "insitu-token";
 /** A node that returns within this time is filled in. */
 const STALL_TIMEOUT = "30s";
+/** The options that only some commands take, with those commands. */
+const TRACE_OPTIONS = {
+  certain: ["traces"],
+  ...Object.fromEntries(
+    ["key", "link", "no-link"].map((name) => [name, ["traces", "trace", "graph", "compare"]]),
+  ),
+};
 const SERVER_STOPPED =
   "The server does not answer. Check that `insitu serve` is still running, then search again.";
 
@@ -33,7 +43,9 @@ function explainNetworkError(error) {
  * @param {RequestInit} options
  */
 export async function callApi(command, parameters, options) {
-  const search = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value));
+  const search = encodeParameters(parameters);
+  for (const [name, commands] of Object.entries(TRACE_OPTIONS))
+    if (!commands.includes(command)) search.delete(name);
   search.set("timezone", "UTC");
   const headers = { Authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}` };
   const response = await fetch(`api/v1/${command}?${search}`, { ...options, headers }).catch(
@@ -43,7 +55,15 @@ export async function callApi(command, parameters, options) {
   // Any other body comes from a proxy in front of the server.
   const isJson = response.headers.get("Content-Type") === "application/json";
   const message = isJson ? (await response.json()).error : SERVER_STOPPED;
-  throw new Error(message.replace(/--(since|until|by|limit|margin)\b/g, "$1"));
+  throw new Error(replaceFlags(message));
+}
+
+/**
+ * @param {string} endpoint
+ * @param {AbortSignal} signal
+ */
+export async function fetchJson(endpoint, signal) {
+  return (await callApi(endpoint, {}, { signal })).json();
 }
 
 /**
@@ -56,13 +76,14 @@ function startQuery(command, parameters, signal) {
 }
 
 /**
- * A command's NDJSON output.
+ * A command's whole output, and the response's headers.
  * @param {string} command
  * @param {Parameters} parameters
  * @param {AbortSignal} signal
  */
 export async function downloadResult(command, parameters, signal) {
-  return (await startQuery(command, parameters, signal)).blob().catch(explainNetworkError);
+  const response = await startQuery(command, parameters, signal);
+  return { file: await response.blob().catch(explainNetworkError), headers: response.headers };
 }
 
 /**
@@ -141,9 +162,10 @@ export async function* streamRevisions(command, parameters, signal, showProgress
  * @param {string} command
  * @param {Parameters} parameters
  * @param {AbortSignal} signal
+ * @param {(progress: Progress) => void} [showProgress]
  */
-export async function runQuery(command, parameters, signal) {
-  return (await Array.fromAsync(streamRevisions(command, parameters, signal)))[0];
+export async function runQuery(command, parameters, signal, showProgress) {
+  return (await Array.fromAsync(streamRevisions(command, parameters, signal, showProgress)))[0];
 }
 
 /**

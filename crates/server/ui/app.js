@@ -1,79 +1,76 @@
-// The page: the form, and which screen the URL asks for.
+// Shows the screen that the page's URL asks for.
 
-import { storeToken } from "./api.js";
-import { addCompletion } from "./completion.js";
+import { fetchJson, storeToken } from "./api.js";
 import { createElement, getElement, showError } from "./dom.js";
 import { showFleet } from "./fleet.js";
-import { detectCommand } from "./query-text.js";
+import { fillForm, setUpForm } from "./form.js";
+import { formatTime } from "./format.js";
+import { showGraph } from "./graph.js";
+import { suggestPattern } from "./pattern-text.js";
 import { ResultPage } from "./results.js";
-import { createLink, NO_SELECTION, navigate, readUrl } from "./url.js";
+import { showExamples, showSavedQueries } from "./start.js";
+import { createLink, formatUrl, NO_SELECTION, readUrl } from "./url.js";
 
-/** They name only levels and fields that every log format maps to. */
-const EXAMPLES = {
-  "Errors of all services": "level>=error",
-  "Requests that had an error, each with its full path": "{level>=error}",
-  "Requests that had an error after two warnings within two seconds":
-    "({level:warn} times 2 within 2s) then {level>=error}",
-  "Requests that had a warning and no error": "{level:warn} and not {level>=error}",
-  "Lines with an HTTP status of 500 or more": "status>=500",
-};
+/** @import { TimeWindow } from "./records" */
+/** @import { Parameters } from "./url.js" */
 
-const form = /** @type {HTMLFormElement} */ (getElement("query-form"));
-const queryInput = /** @type {HTMLTextAreaElement} */ (getElement("query"));
-const inputs = [queryInput, ...form.querySelectorAll("input")];
 let controller = new AbortController();
 
-function readForm() {
-  return Object.fromEntries(inputs.map((input) => [input.name, input.value]));
+/**
+ * Names the saved result that the server reads instead of a cluster, if any, and returns its window.
+ * @param {AbortSignal} signal
+ * @returns {Promise<TimeWindow | undefined>}
+ */
+async function showSource(signal) {
+  // The screen's own request reports what is wrong with the token or the server.
+  const { saved } = await fetchJson("source", signal).catch(() => ({}));
+  if (!saved) return undefined;
+  document.body.classList.add("saved-source");
+  getElement("source").textContent =
+    `These are the events of a saved result, from ${formatTime(saved.since)} to ${formatTime(saved.until)} UTC.`;
+  return saved;
 }
 
-function fitQueryInput() {
-  queryInput.style.height = "0";
-  queryInput.style.height = `${queryInput.scrollHeight + 2}px`;
+/** @param {Parameters} parameters */
+function showHint(parameters) {
+  if (history.state?.note) getElement("hint").append(createElement("div", "", history.state.note));
+  const pattern = suggestPattern(parameters.query ?? "");
+  if (!pattern) return;
+  const link = createLink(pattern, { ...parameters, ...NO_SELECTION, command: "", query: pattern });
+  getElement("hint").append(
+    "This is read as a filter for single lines. To find requests, put each step in braces: ",
+    createElement("code", "", link),
+  );
 }
 
-function showPage() {
+async function showPage() {
   controller.abort();
   controller = new AbortController();
+  const { signal } = controller;
   storeToken();
   const parameters = readUrl();
-  const screen = parameters.view === "fleet" ? "fleet" : parameters.query ? "result" : "examples";
-  for (const input of inputs) input.value = parameters[input.name] ?? "";
-  fitQueryInput();
+  const { view, query } = parameters;
+  const screen = view === "fleet" ? "fleet" : query || view === "graph" ? "result" : "start";
+  fillForm(parameters);
   for (const element of document.querySelectorAll("[data-output]")) element.replaceChildren();
-  for (const id of ["fleet", "result", "examples"]) getElement(id).hidden = id !== screen;
-  document.title = parameters.query ? `${parameters.query} · insitu` : "insitu";
+  for (const id of ["fleet", "result", "start"]) getElement(id).hidden = id !== screen;
+  document.title = query ? `${query} · insitu` : "insitu";
   getElement("error").hidden = true;
-  if (screen === "fleet") showFleet(controller.signal).catch(showError);
-  if (screen === "result") {
-    const page = new ResultPage(parameters, controller.signal);
-    (parameters.follow ? page.follow() : page.run()).catch(showError);
-  }
+  const graphLink = /** @type {HTMLAnchorElement} */ (getElement("graph-link"));
+  graphLink.href = formatUrl({ ...parameters, ...NO_SELECTION, follow: "", view: "graph" });
+  const savedWindow = showSource(signal);
+  if (screen === "fleet") return showFleet(signal);
+  if (screen === "start") return showSavedQueries(signal);
+  showHint(parameters);
+  if (!parameters.since && !parameters.until) Object.assign(parameters, await savedWindow);
+  signal.throwIfAborted();
+  if (view === "graph") return showGraph(parameters, signal);
+  const page = new ResultPage(parameters, signal);
+  return parameters.follow ? page.follow() : page.run();
 }
 
-for (const [description, query] of Object.entries(EXAMPLES)) {
-  getElement("examples").append(createElement("div", "", description, createLink(query, { query })));
-}
-addCompletion(queryInput, () => ({ since: readForm().since, until: readForm().until }));
-queryInput.addEventListener("input", fitQueryInput);
-queryInput.addEventListener("keydown", (event) => {
-  if (event.key !== "Enter" || event.shiftKey || event.isComposing || event.defaultPrevented) return;
-  event.preventDefault();
-  form.requestSubmit();
-});
-form.onsubmit = (event) => {
-  event.preventDefault();
-  const values = readForm();
-  const previous = readUrl();
-  if (values.since !== (previous.since ?? "")) previous.lookback = "";
-  if (values.query === previous.query) return navigate({ ...previous, ...NO_SELECTION, ...values });
-  // The window of the previous query would hide an older trace.
-  const hasOldWindow = ["since", "until"].every((name) => values[name] === (previous[name] ?? ""));
-  navigate(
-    hasOldWindow && detectCommand(values.query).command === "trace" ? { query: values.query } : values,
-  );
-};
+setUpForm();
+showExamples();
 // A change of the fragment alone, as by the token's URL in an open tab, fires this event too.
-window.onpopstate = showPage;
-window.onresize = fitQueryInput;
-showPage();
+window.onpopstate = () => showPage().catch(showError);
+showPage().catch(showError);

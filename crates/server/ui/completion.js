@@ -1,9 +1,10 @@
-// Completes field names and values in the query box, from the logs of the page's window.
+// Completes a pattern's operators, and field names and values from the logs of the page's window.
 
 import { runQuery } from "./api.js";
-import { createElement, getElement } from "./dom.js";
+import { createElement } from "./dom.js";
 import { cleanText } from "./format.js";
-import { quoteValue } from "./query-text.js";
+import { maskQuotes } from "./pattern-text.js";
+import { detectCommand, quoteValue } from "./query-text.js";
 
 const DEBOUNCE_MILLISECONDS = 150;
 const MAX_SUGGESTION_COUNT = 8;
@@ -12,13 +13,37 @@ const MAX_VALUE_COUNT = "200";
 const TIMEOUT = "2s";
 /** The text before the caret: the start of a field's name, or a field and the start of its value. */
 const PARTIAL_TERM = /(?:^|[\s({])(?:([\w.@]+)(?::|!?=)([^\s(){}"]*)|([\w.@]+))$/;
+/** The end of an operand of a pattern, and the start of the operator after it. */
+const PARTIAL_OPERATOR = /(?:[})]|\d[a-z]*(?=\s))(\s*)([a-z_>]*)$/i;
+/** Each operator's text, and its meaning. */
+const OPERATORS = [
+  ["then {", "a later step"],
+  ["times ", "at least this often: times 2"],
+  ["within ", "the steps take at most: within 2s"],
+  ["after ", "the steps take at least: after 1s"],
+  ["> {", "calls"],
+  [">> {", "calls, also indirectly"],
+  ["span_duration>", "its span takes longer: span_duration>1s"],
+  ["and {", "another step, in any order"],
+  ["and not {", "a step that never occurs"],
+  ["and duration>", "the trace takes longer: and duration>1s"],
+  ["or {", "another pattern"],
+];
 
 /**
- * @param {HTMLTextAreaElement} input
+ * Whether the end of `text` is in a pattern, but in none of its steps.
+ * @param {string} text
+ */
+function isBetweenSteps(text) {
+  return detectCommand(text).command === "traces" && !/\{[^}]*$/.test(maskQuotes(text));
+}
+
+/**
+ * @param {HTMLTextAreaElement | HTMLInputElement} input
+ * @param {HTMLElement} menu
  * @param {() => Record<string, string>} getWindow
  */
-export function addCompletion(input, getWindow) {
-  const menu = getElement("completions");
+export function addCompletion(input, menu, getWindow) {
   /** @type {Map<string, Promise<string[]>>} */
   const cache = new Map();
   let timer = 0;
@@ -52,8 +77,40 @@ export function addCompletion(input, getWindow) {
     selected = -1;
     menu.replaceChildren();
   };
+  /**
+   * @param {(Node | string)[]} label
+   * @param {string} text Replaces the `prefixLength` characters before the caret.
+   * @param {number} prefixLength
+   * @param {boolean} isFinal Nothing is offered after it.
+   */
+  const createOption = (label, text, prefixLength, isFinal) => {
+    const end = input.selectionStart ?? 0;
+    const option = Object.assign(createElement("div", "row", ...label), { role: "option" });
+    option.onclick = () => {
+      input.setRangeText(text, end - prefixLength, end, "end");
+      input.dispatchEvent(new Event("input"));
+      if (isFinal) closeMenu();
+    };
+    return option;
+  };
+  const listOperators = (/** @type {string} */ text) => {
+    const [, space, prefix] = PARTIAL_OPERATOR.exec(text) ?? [];
+    // A pattern that ends with its brace is usually complete, so the menu waits for a space.
+    if (!space && !prefix) return [];
+    return OPERATORS.filter(([operator]) => operator.startsWith(prefix.toLowerCase())).map(
+      ([operator, meaning]) => {
+        const label = [
+          createElement("strong", "", operator.replace(/ \{?$/, "")),
+          createElement("span", "muted", meaning),
+        ];
+        return createOption(label, space ? operator : ` ${operator}`, prefix.length, true);
+      },
+    );
+  };
   const openMenu = async () => {
-    const end = input.selectionStart;
+    const end = input.selectionStart ?? 0;
+    if (isBetweenSteps(input.value.slice(0, end)))
+      return menu.replaceChildren(...listOperators(input.value.slice(0, end)));
     const [, field, valuePrefix, namePrefix] = PARTIAL_TERM.exec(input.value.slice(0, end)) ?? [];
     const prefix = valuePrefix ?? namePrefix;
     if (prefix === undefined) return;
@@ -64,14 +121,8 @@ export function addCompletion(input, getWindow) {
       candidate.toLowerCase().startsWith(prefix.toLowerCase()),
     );
     const options = matches.slice(0, MAX_SUGGESTION_COUNT).map((match) => {
-      const option = Object.assign(createElement("div", "row", cleanText(match)), { role: "option" });
       const text = /^[\w./@-]+$/.test(match) ? match : quoteValue(match);
-      option.onclick = () => {
-        input.setRangeText(field ? text : `${text}:`, end - prefix.length, end, "end");
-        closeMenu();
-        if (!field) input.dispatchEvent(new Event("input"));
-      };
-      return option;
+      return createOption([cleanText(match)], field ? text : `${text}:`, prefix.length, Boolean(field));
     });
     menu.replaceChildren(...options);
   };
@@ -82,7 +133,7 @@ export function addCompletion(input, getWindow) {
     closeMenu();
     timer = setTimeout(openMenu, DEBOUNCE_MILLISECONDS);
   });
-  input.addEventListener("keydown", (event) => {
+  /** @type {HTMLElement} */ (input).addEventListener("keydown", (event) => {
     const options = /** @type {HTMLElement[]} */ ([...menu.children]);
     if (options.length > 0 && ["ArrowDown", "ArrowUp"].includes(event.key)) {
       event.preventDefault();

@@ -1,8 +1,9 @@
-// Saves all results of a query as NDJSON, which `insitu show` reads.
+// Saves all results of a query as NDJSON, which `insitu show` and `--from` read, or as CSV.
 
 import { downloadResult } from "./api.js";
 import { createElement, getElement } from "./dom.js";
 import { formatQuantity } from "./format.js";
+import { createNotice } from "./notices.js";
 import { createCoverage } from "./summary.js";
 
 /** @import { Summary } from "./records" */
@@ -26,33 +27,65 @@ async function readSummary(file) {
 }
 
 /**
- * An export is a query of its own, so it shows its own count, coverage and notices.
+ * Returns the file's name, which has the status unless that is `complete`.
+ * @param {Blob} file
+ * @param {string} status
+ * @param {string} extension
+ */
+function saveFile(file, status, extension) {
+  const download = `insitu${status === "complete" ? "" : `-${status}`}.${extension}`;
+  const link = Object.assign(createElement("a", ""), { href: URL.createObjectURL(file), download });
+  link.click();
+  URL.revokeObjectURL(link.href);
+  return download;
+}
+
+/**
+ * An export is a query of its own, so it shows its own coverage, or why it failed.
+ * @param {() => Promise<Node[]>} saveResult Returns the report.
+ * @param {AbortSignal} signal
+ */
+async function showExport(saveResult, signal) {
+  const output = getElement("export");
+  output.replaceChildren(createElement("div", "muted", "Exporting"));
+  try {
+    output.replaceChildren(...(await saveResult()));
+  } catch (error) {
+    if (signal.aborted) return output.replaceChildren();
+    const text = `The export failed, and saved nothing: ${/** @type {Error} */ (error).message}`;
+    output.replaceChildren(createElement("div", "coverage incomplete failure", text));
+  }
+}
+
+/**
  * @param {string} command
  * @param {Parameters} query
  * @param {string} noun What the query counts, in the singular.
  * @param {AbortSignal} signal
  */
-export async function exportResult(command, query, noun, signal) {
-  const output = getElement("export");
-  output.replaceChildren(createElement("div", "muted", "Exporting"));
-  try {
-    const file = await downloadResult(command, { ...query, limit: "all" }, signal);
+export function exportResult(command, query, noun, signal) {
+  return showExport(async () => {
+    const { file } = await downloadResult(command, { ...query, limit: "all" }, signal);
     const summary = await readSummary(file);
-    const download = summary.status === "complete" ? "insitu.ndjson" : `insitu-${summary.status}.ndjson`;
-    const link = Object.assign(createElement("a", ""), { href: URL.createObjectURL(file), download });
-    link.click();
-    URL.revokeObjectURL(link.href);
+    const name = saveFile(file, summary.status, "ndjson");
     const coverage = createCoverage(summary);
-    coverage.firstElementChild?.prepend(
-      `Exported ${formatQuantity(summary.returned, noun)} to ${download}: `,
-    );
-    output.replaceChildren(
-      coverage,
-      ...summary.notices.map((notice) => createElement("div", "notice", notice)),
-    );
-  } catch (error) {
-    if (signal.aborted) return;
-    const text = `The export failed, and saved nothing: ${/** @type {Error} */ (error).message}`;
-    output.replaceChildren(createElement("div", "coverage incomplete failure", text));
-  }
+    coverage.firstElementChild?.prepend(`Exported ${formatQuantity(summary.returned, noun)} to ${name}: `);
+    return [coverage, ...summary.notices.map(createNotice)];
+  }, signal);
+}
+
+/**
+ * CSV has no summary, so the response's headers give the status.
+ * @param {string} command
+ * @param {Parameters} query
+ * @param {AbortSignal} signal
+ */
+export function exportTable(command, query, signal) {
+  return showExport(async () => {
+    const { file, headers } = await downloadResult(command, { ...query, output: "csv" }, signal);
+    const status = headers.get("Insitu-Status") ?? "unknown";
+    const missingNodes = headers.get("Insitu-Missing-Nodes");
+    const text = `Exported to ${saveFile(file, status, "csv")}: ${status.toUpperCase()}${missingNodes ? ` · not covered: ${missingNodes}` : ""}`;
+    return [createElement("div", status === "complete" ? "certain" : "coverage incomplete failure", text)];
+  }, signal);
 }

@@ -2,36 +2,65 @@
 
 import { createElement } from "./dom.js";
 import { cleanText } from "./format.js";
+import { listStepFilters } from "./pattern-text.js";
 import { addFilter, escapeRegex, formatExactTerm, formatName, formatTerm, quoteValue } from "./query-text.js";
 import { formatUrl, navigate } from "./url.js";
 
+/** @import { Row } from "./records" */
+/** @import { Candidate } from "./row-links.js" */
 /** @import { Parameters } from "./url.js" */
+/** @typedef {Candidate & {exclusion: string}} GroupCandidate With the query for the other results. */
 
 export const ERROR_PREFIX = "first_error.";
-const SINGLE_STEP = /^\s*\{([^{}]*)\}\s*$/;
+/** The number of a pattern's last steps that are tried as the source of a group's value. */
+const MAX_TRIED_STEP_COUNT = 2;
 /** @type {(typeof formatTerm)[]} */
 const GROUP_FORMATS = [formatTerm, (field, value) => formatExactTerm(field, value, true)];
+const CLICK_TIMEOUT_MILLISECONDS = 3000;
 const WILDCARD = "<*>";
 /** The template of an access log's message: the request and the status. */
 const ACCESS_TEMPLATE = /^(\S+ \S+) (\d{3})$/;
 
 /**
+ * The result of a link's check, or `undefined` if it takes longer than a click should.
+ * @template Target
+ * @param {Promise<Target>} check
+ * @returns {Promise<Target | undefined>}
+ */
+export function limitWait(check) {
+  return Promise.race([check, new Promise((resolve) => setTimeout(resolve, CLICK_TIMEOUT_MILLISECONDS))]);
+}
+
+/**
  * @param {string} label
  * @param {string[]} figures
  * @param {Parameters | Promise<Parameters | undefined>} [target] The page that the row opens.
+ * @param {() => void} [openNearest] Handles a click if `target` is `undefined` or late.
  */
-export function createFacet(label, figures, target) {
+export function createFacet(label, figures, target, openNearest) {
   const text = cleanText(label);
   const cells = figures.map((figure) => createElement("span", "muted", figure));
   const row = createElement("a", "row", createElement("span", "text", text), ...cells);
   row.title = text;
   if (target instanceof Promise) {
     row.ariaBusy = "true";
-    row.onclick = () => target.then((parameters) => parameters && row.isConnected && navigate(parameters));
+    const openTarget = async () => {
+      const parameters = await (openNearest ? limitWait(target) : target);
+      if (!row.isConnected) return;
+      if (parameters) navigate(parameters);
+      else openNearest?.();
+    };
+    row.onclick = openTarget;
     target.then((parameters) => {
-      row.ariaBusy = row.onclick = null;
-      if (parameters) row.href = formatUrl(parameters);
-      else row.title += "\nNo filter was found that selects exactly these.";
+      row.ariaBusy = null;
+      if (parameters) {
+        Object.assign(row, { href: formatUrl(parameters), onclick: null });
+        return;
+      }
+      row.title += "\nNo filter was found that selects exactly these.";
+      if (!openNearest) return;
+      Object.assign(row, { role: "button", tabIndex: 0 });
+      row.onkeydown = ({ key }) => key === "Enter" && row.click();
     });
   } else if (target) {
     row.href = formatUrl(target);
@@ -40,31 +69,59 @@ export function createFacet(label, figures, target) {
 }
 
 /**
- * The filters that may select the events of a group, the most readable first.
- * @param {Record<string, string | null>} group
- * @param {string | undefined} pattern Set if the group has traces.
- * @returns {{filter: string, isExcluded: boolean}[]}
+ * The queries that may list the results of a group, the most readable first.
+ * @param {string} command
+ * @param {string} query
+ * @param {Row} row
+ * @param {Row[]} rows All listed groups.
+ * @param {number} total The number of results of `query`.
+ * @returns {GroupCandidate[]}
  */
-export function listGroupFilters(group, pattern) {
+export function listGroupCandidates(command, query, { group, count }, rows, total) {
   const entries = Object.entries(group);
-  if (!pattern) {
-    const formatTerms = (/** @type {typeof formatTerm} */ format) =>
-      entries.map(([field, value]) => format(field, value)).join(" ");
-    return GROUP_FORMATS.map((format) => ({
-      filter: formatTerms(format),
-      isExcluded: false,
-    }));
+  if (command === "search") {
+    return GROUP_FORMATS.map((format) => {
+      const filter = entries.map(([field, value]) => format(field, value)).join(" ");
+      return {
+        query: addFilter(command, query, filter),
+        exclusion: addFilter(command, query, `(${filter})`, true),
+      };
+    });
   }
   const [[name, value]] = entries;
   const [prefix, field] = name.startsWith(ERROR_PREFIX)
     ? ["level>=error ", name.slice(ERROR_PREFIX.length)]
     : ["", name];
-  if (value === null) return [{ filter: `${prefix}${formatName(field)}:*`, isExcluded: true }];
-  // The value of a matching event comes before those of the trace's other events.
-  const [, step] = (!prefix && SINGLE_STEP.exec(pattern)) || [];
+  const splitBy = (/** @type {string} */ filter) =>
+    [false, true].map((isExcluded) => addFilter(command, query, filter, isExcluded));
+  /** A negated step keeps each trace's match time and group. */
+  const selectLacking = (/** @type {string} */ filter) => {
+    const [having, lacking] = splitBy(filter);
+    return { query: lacking, exclusion: having };
+  };
+  /** A further step moves match times and groups. So no other trace may have its event, and it may add no trace. */
+  const selectHaving = (/** @type {string} */ filter) => {
+    const [having, lacking] = splitBy(filter);
+    /** @type {[string, number][]} */
+    const totals = [
+      [lacking, total - count],
+      [`(${query}) or (${having})`, total],
+    ];
+    return { query: having, exclusion: lacking, totals };
+  };
+  if (value === null) return [selectLacking(`${prefix}${formatName(field)}:*`)];
   const filters = GROUP_FORMATS.map((format) => prefix + format(field, value));
-  if (step) filters.unshift(addFilter("search", step, filters[0]));
-  return filters.map((filter) => ({ filter, isExcluded: false }));
+  // The value of a matching event comes before those of the trace's other events.
+  const steps = prefix ? [] : listStepFilters(query).slice(-MAX_TRIED_STEP_COUNT).reverse();
+  const stepFilters = steps.map((step) => addFilter("search", step, filters[0]));
+  const otherTerms = rows.flatMap(({ group: { [name]: other } }) =>
+    other === null || other === value ? [] : formatTerm(field, other),
+  );
+  const ordered =
+    steps.length === 1 ? [...stepFilters, ...filters] : [filters[0], ...stepFilters, filters[1]];
+  const candidates = /** @type {GroupCandidate[]} */ (ordered.map(selectHaving));
+  if (otherTerms.length > 0) candidates.push(selectLacking(`${prefix}(${otherTerms.join(" or ")})`));
+  return candidates;
 }
 
 /**

@@ -11,21 +11,42 @@ import {
   formatTime,
 } from "./format.js";
 import { List } from "./list.js";
+import { quoteValue } from "./query-text.js";
+import { describeWait, listNodes } from "./summary.js";
 
-/** @import { NodeStatus, RunningQuery } from "./records" */
+/** @import { NodeStatus, Progress, RunningQuery, Summary } from "./records" */
 
 const COLUMNS = ["node", "health", "services", "index lag", "logs (UTC)", "clock"];
 const RANGE_TIMEOUT = "2s";
+const REFRESH_MILLISECONDS = 10_000;
+/** A filter with more names may not fit in a URL. */
+const MAX_FILTER_NODE_COUNT = 500;
 /** The screen is there to name the silent nodes. */
 const DEFAULT_STALL_TIMEOUT = { "stall-timeout": "" };
 
 /**
- * The window from the oldest to the newest event on any node that answers, and whether all did.
+ * The filter for the nodes that a result has searched, by the shorter of two lists. Empty if it excludes none.
+ * @param {Summary} summary
+ */
+function formatSearchedNodes(summary) {
+  const excluded = listNodes(summary, "excluded");
+  const searched = listNodes(summary, "complete", "partial", "pending", "missing");
+  const [operator, names] = searched.length < excluded.length ? ["in", searched] : ["not in", excluded];
+  if (names.length === 0 || names.length > MAX_FILTER_NODE_COUNT) return "";
+  return `node ${operator} (${names.map(quoteValue).join(",")})`;
+}
+
+/**
+ * The window from the oldest to the newest event on the searched nodes that answer, and whether all did.
+ * @param {Summary} searchSummary
  * @param {AbortSignal} signal
  * @param {boolean} waitsForNodes
  */
-export async function findLogRange(signal, waitsForNodes) {
-  const parameters = { timeout: waitsForNodes ? "" : RANGE_TIMEOUT };
+export async function findLogRange(searchSummary, signal, waitsForNodes) {
+  const parameters = {
+    nodes: formatSearchedNodes(searchSummary),
+    timeout: waitsForNodes ? "" : RANGE_TIMEOUT,
+  };
   const { node: nodes = [], summary } = await runQuery("status", parameters, signal);
   const times = nodes.flatMap((node) => [node.oldest_time ?? [], node.newest_time ?? []].flat()).sort();
   if (times.length === 0) return undefined;
@@ -38,43 +59,82 @@ function listProblems(node) {
   return node.reachable ? (node.problems ?? []) : [node.reason ?? "unreachable"];
 }
 
-/** @param {AbortSignal} signal */
+/**
+ * Unreachable nodes come first, then those with other problems, and retired ones last.
+ * @param {NodeStatus} node
+ */
+function getRank(node) {
+  if (node.reason === "retired") return 3;
+  return node.reachable ? (listProblems(node).length > 0 ? 1 : 2) : 0;
+}
+
+/**
+ * Refreshes the screen while its tab is visible, until `signal` ends it.
+ * @param {AbortSignal} signal
+ */
 export async function showFleet(signal) {
-  const [status, { query: queries = [] }] = await Promise.all([
-    runQuery("status", DEFAULT_STALL_TIMEOUT, signal),
-    runQuery("queries", DEFAULT_STALL_TIMEOUT, signal),
-  ]);
-  if (status.summary.status === "refused") throw new Error(status.summary.reason);
-  const coverage = new Map(status.summary.coverage.nodes.map((node) => [node.node, node]));
-  const getRank = (/** @type {NodeStatus} */ node) => {
-    if (node.reason === "retired") return 3;
-    return node.reachable ? (listProblems(node).length > 0 ? 1 : 2) : 0;
-  };
-  const nodes = (status.node ?? []).toSorted((left, right) => getRank(left) - getRank(right));
+  const [heading, running] = [createElement("div", ""), createElement("div", "")];
   const details = createElement("pre", "notice");
+  const state = createElement("span", "notice");
   /** @type {List<NodeStatus>} */
   const list = new List({
     label: "Nodes",
     getKey: (node) => node.node,
-    createRow: (node) => createNodeRow(node, node.services ?? coverage.get(node.node)?.services ?? []),
+    createRow: (node) => createNodeRow(node, node.services ?? []),
     select: (node) => details.replaceChildren(listProblems(node).join("\n")),
   });
-  const problemCount = nodes.filter((node) => getRank(node) < 2).length;
-  getElement("fleet").replaceChildren(
-    createElement(
-      "header",
-      "",
-      createElement("strong", "", formatQuantity(nodes.length, "node")),
-      `${formatCount(problemCount)} with problems`,
-    ),
-    ...queries
-      .filter((query) => !["status", "queries"].includes(query.text))
-      .map((query) => createQueryRow(query, signal)),
-    createElement("div", "row node muted", ...COLUMNS.map((name) => createElement("span", "", name))),
-    list.element,
-    details,
+  const columns = createElement(
+    "div",
+    "row node muted",
+    ...COLUMNS.map((name) => createElement("span", "", name)),
   );
-  list.setItems(nodes);
+  const header = createElement(
+    "header",
+    "",
+    heading,
+    createButton("Refresh", () => refreshFleet()),
+    state,
+  );
+  const showProgress = (/** @type {Progress} */ progress) => {
+    state.textContent = `Asking: ${describeWait(progress)}`;
+    if (!header.isConnected && !signal.aborted) getElement("fleet").replaceChildren(state);
+  };
+  const loadFleet = async () => {
+    const [{ node: records = [], summary }, { query: queries = [] }] = await Promise.all([
+      runQuery("status", DEFAULT_STALL_TIMEOUT, signal, showProgress),
+      runQuery("queries", DEFAULT_STALL_TIMEOUT, signal),
+    ]);
+    if (summary.status === "refused") throw new Error(summary.reason);
+    const knownServices = new Map(summary.coverage.nodes.map(({ node, services }) => [node, services]));
+    const nodes = records
+      .map((node) => ({ ...node, services: node.services ?? knownServices.get(node.node) }))
+      .sort((left, right) => getRank(left) - getRank(right));
+    const problemCount = nodes.filter((node) => getRank(node) < 2).length;
+    heading.replaceChildren(
+      createElement("strong", "", formatQuantity(nodes.length, "node")),
+      ` · ${formatCount(problemCount)} with problems`,
+      createElement("span", "muted", ` · as of ${formatTime(new Date().toISOString())} UTC`),
+    );
+    running.replaceChildren(
+      ...queries
+        .filter((query) => !["status", "queries"].includes(query.text))
+        .map((query) => createQueryRow(query, refreshFleet, signal)),
+    );
+    state.replaceChildren();
+    header.append(state);
+    if (!header.isConnected)
+      getElement("fleet").replaceChildren(header, running, columns, list.element, details);
+    list.setItems(nodes);
+  };
+  const refreshFleet = () =>
+    loadFleet().catch((error) =>
+      state.replaceChildren(`The refresh failed, so this is outdated: ${error.message}`),
+    );
+  await loadFleet();
+  while (!signal.aborted) {
+    await new Promise((resolve) => setTimeout(resolve, REFRESH_MILLISECONDS));
+    if (!document.hidden && !signal.aborted) await refreshFleet();
+  }
 }
 
 /**
@@ -104,12 +164,13 @@ function createNodeRow(node, services) {
 
 /**
  * @param {RunningQuery} query
+ * @param {() => Promise<void>} refreshFleet
  * @param {AbortSignal} signal
  */
-function createQueryRow({ query_id, user, started, text }, signal) {
+function createQueryRow({ query_id, user, started, text }, refreshFleet, signal) {
   const cancelQuery = async () => {
     await (await callApi("cancel", { query: query_id }, { method: "POST", signal })).text();
-    await showFleet(signal);
+    await refreshFleet();
   };
   const description = createElement("span", "text", `${user} since ${formatTime(started)}: ${text}`);
   return createElement("div", "row running", description, createButton("Cancel", cancelQuery));

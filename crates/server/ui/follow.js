@@ -3,6 +3,7 @@
 import { runQuery, streamRecords } from "./api.js";
 import { createButton, createElement, getElement } from "./dom.js";
 import { formatCount, formatQuantity } from "./format.js";
+import { createNotice } from "./notices.js";
 import { createCoverage } from "./summary.js";
 import { navigate, readUrl } from "./url.js";
 
@@ -59,7 +60,7 @@ async function showNewLines(list, query, signal) {
   if (total > limit) skippedNote.append(`The list starts with the newest ${formatCount(limit)} of ${lines}.`);
   else if (!exact)
     skippedNote.append(`The list starts with at most the newest ${formatQuantity(limit, "line")}.`);
-  skippedNote.after(...summary.notices.map((notice) => createElement("div", "notice", notice)));
+  skippedNote.after(...summary.notices.map(createNotice));
   let droppedCount = 0;
   // A follower reports a silent node and catches up with it later, so it need not hold back the other nodes' lines.
   const parameters = { ...query, follow: "true", "stall-timeout": "" };
@@ -74,7 +75,7 @@ async function showNewLines(list, query, signal) {
       droppedNote.textContent = `The list holds ${formatCount(MAX_FOLLOWED_LINES)} lines, and has dropped ${formatCount(droppedCount)} earlier ones.`;
     }
     const notices = batch.flatMap((record) => (record.type === "progress" && record.notices) || []);
-    liveNotes.append(...notices.map((notice) => createElement("div", "notice", notice)));
+    liveNotes.append(...notices.map(createNotice));
     while (liveNotes.childElementCount > MAX_LIVE_NOTICES) liveNotes.firstElementChild?.remove();
     const missing = batch.findLast((record) => record.type === "progress")?.waiting_for;
     if (missing) getElement("progress").textContent = ["Following", ...missing].join(", without ");

@@ -3,6 +3,8 @@
 /** @import { Line } from "./records" */
 
 const MAX_PREVIEW_LENGTH = 400;
+/** @type {Record<string, number>} */
+const UNIT_MILLISECONDS = { ms: 1, s: 1000, m: 60_000, h: 3_600_000, d: 86_400_000, w: 604_800_000 };
 // biome-ignore lint/suspicious/noControlCharactersInRegex: A terminal's control sequences start with ESC.
 const CONTROL_SEQUENCE = /\x1b\[[0-?]*[ -/]*[@-~]/g;
 
@@ -41,9 +43,37 @@ export function formatQuantity(count, noun) {
   return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
 }
 
-/** @param {number} fraction */
+/**
+ * A small share keeps two digits, so that it does not look like 0.
+ * @param {number} fraction
+ */
 export function formatShare(fraction) {
-  return `${Math.round(100 * fraction)}%`;
+  return `${fraction < 0.1 ? Number((100 * fraction).toPrecision(2)) : Math.round(100 * fraction)}%`;
+}
+
+/** @param {number} number */
+export function formatNumber(number) {
+  return number.toLocaleString("en-US", { maximumSignificantDigits: 3 });
+}
+
+/**
+ * @param {Record<string, string | null>} group
+ * @param {string} [by] The names of its fields, in the order of display.
+ */
+export function formatGroup(group, by = "") {
+  const names = by.split(",").map((name) => name.trim());
+  const entries = Object.entries(group).sort(([left], [right]) => names.indexOf(left) - names.indexOf(right));
+  return cleanText(entries.map(([, value]) => value ?? "(absent)").join(" "));
+}
+
+/**
+ * The milliseconds of a duration such as `1h30m`, or NaN.
+ * @param {string} [text]
+ */
+export function parseDuration(text = "") {
+  const terms = [...text.trim().matchAll(/([\d.]+)(ms|[smhdw])/gy)];
+  if (terms.map(([term]) => term).join("") !== text.trim() || terms.length === 0) return Number.NaN;
+  return terms.reduce((sum, [, number, unit]) => sum + Number(number) * UNIT_MILLISECONDS[unit], 0);
 }
 
 /** @param {number} bytes */

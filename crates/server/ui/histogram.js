@@ -1,62 +1,195 @@
 // Counts over time.
 
-import { createElement } from "./dom.js";
-import { formatCount, formatTime } from "./format.js";
+import { createButton, createElement } from "./dom.js";
+import { formatCount, formatNumber, formatTime } from "./format.js";
+import { findRise } from "./rise.js";
+import { listLogStarts } from "./summary.js";
 
-/** @import { Result, TimeWindow } from "./records" */
+/** @import { Row, Summary, TimeWindow } from "./records" */
 
 const MAX_BUCKET_COUNT = 150;
+const MIN_MERGED_BUCKET_COUNT = 30;
+/** The buckets before a rise that a zoom to it keeps. */
+const RISE_MARGIN_BUCKET_COUNT = 5;
 const STEPS_IN_SECONDS = [0.01, 0.1, 1, 2, 5, 10, 30, 60, 120, 300, 600, 1800, 3600, 7200, 21600, 86400];
 
 /**
  * The bucket width in milliseconds for a window.
  * @param {TimeWindow} window
+ * @param {number} preferredStep That of a saved query, or NaN. It is used unless it makes too many buckets.
+ * @param {number} offset A width that divides it is preferred, unless it is 0 or NaN.
  */
-export function chooseStep({ since, until }) {
-  const minSeconds = (Date.parse(until) - Date.parse(since)) / 1000 / MAX_BUCKET_COUNT;
-  return (
-    1000 * (STEPS_IN_SECONDS.find((step) => step >= minSeconds) ?? Math.ceil(minSeconds / 86400) * 86400)
+export function chooseStep({ since, until }, preferredStep, offset) {
+  const minStep = (Date.parse(until) - Date.parse(since)) / MAX_BUCKET_COUNT;
+  const steps = [preferredStep, ...STEPS_IN_SECONDS.map((seconds) => 1000 * seconds)].filter(
+    (step) => step >= minStep,
   );
+  const day = 86_400_000;
+  return steps.find((step) => offset % step === 0) ?? steps[0] ?? Math.ceil(minStep / day) * day;
+}
+
+/** The buckets of a window, and the counts of the page's query in them. */
+export class TimeGrid {
+  #start;
+
+  /**
+   * @param {TimeWindow} window
+   * @param {number} step In milliseconds.
+   * @param {Row[]} rows
+   */
+  constructor(window, step, rows) {
+    const origin = Date.parse(rows[0]?.time ?? window.since);
+    this.#start = origin + Math.floor((Date.parse(window.since) - origin) / step) * step;
+    this.window = window;
+    this.step = step;
+    this.bucketCount = Math.ceil((Date.parse(window.until) - this.#start) / step);
+    this.rows = this.arrangeRows(rows);
+  }
+
+  /**
+   * The first and the last bucket count only their part of the window, so they open only that part.
+   * @param {number} index
+   */
+  getTime(index) {
+    if (index === 0) return this.window.since;
+    return index === this.bucketCount
+      ? this.window.until
+      : new Date(this.#start + index * this.step).toISOString();
+  }
+
+  /** @param {number} index */
+  isPartial(index) {
+    return Boolean(this.rows[index]?.partial);
+  }
+
+  /**
+   * A grid of wider buckets for shares and percentiles, which are noise in a bucket with few results.
+   * @param {number} maxBucketCount
+   * @param {number} offset The width divides it, unless it is 0 or NaN.
+   */
+  mergeBuckets(maxBucketCount, offset) {
+    const minStep = (this.step * this.bucketCount) / Math.max(MIN_MERGED_BUCKET_COUNT, maxBucketCount);
+    const step = STEPS_IN_SECONDS.map((seconds) => 1000 * seconds).find(
+      (step) => step >= minStep && step % this.step === 0 && !(offset % step),
+    );
+    if (!step) return this;
+    const getStart = (/** @type {Row} */ { time = "" }) => Math.floor(Date.parse(time) / step) * step;
+    const rows = [
+      ...Map.groupBy(
+        this.rows.flatMap((row) => row ?? []),
+        getStart,
+      ),
+    ].map(([start, parts]) => ({
+      ...parts[0],
+      time: new Date(start).toISOString(),
+      count: parts.reduce((sum, { count }) => sum + count, 0),
+      partial: parts.some(({ partial }) => partial),
+    }));
+    return new TimeGrid(this.window, step, rows);
+  }
+
+  /**
+   * The row of each bucket.
+   * @param {Row[]} rows
+   */
+  arrangeRows(rows) {
+    // Daylight saving moves the start of a daily bucket by an hour.
+    const getIndex = (/** @type {Row} */ { time = "" }) =>
+      Math.round((Date.parse(time) - this.#start) / this.step);
+    const rowsByIndex = new Map(rows.map((row) => [getIndex(row), row]));
+    return Array.from({ length: this.bucketCount }, (_, index) => rowsByIndex.get(index));
+  }
 }
 
 /**
- * @param {Result} result
- * @param {TimeWindow} window
- * @param {number} step In milliseconds.
- * @param {(window: TimeWindow, count: number, isOneBar: boolean) => void} zoom Gets the selected range.
+ * A row of buckets in which a range can be selected.
+ * @param {TimeGrid} grid
+ * @param {string} label
+ * @param {(first: number, end: number) => void} zoom Gets the selected range.
+ * @param {(index: number) => HTMLElement} createBucket
  */
-export function createHistogram({ row: rows = [] }, window, step, zoom) {
-  const origin = Date.parse(rows[0]?.time ?? window.since);
-  const start = origin + Math.floor((Date.parse(window.since) - origin) / step) * step;
-  const bucketCount = Math.ceil((Date.parse(window.until) - start) / step);
-  // The first and the last bucket count only their part of the window, so they open only that part.
-  const getTime = (/** @type {number} */ index) => {
-    if (index === 0) return window.since;
-    return index === bucketCount ? window.until : new Date(start + index * step).toISOString();
-  };
-  // Daylight saving moves the start of a daily bucket by an hour.
-  const getIndex = (/** @type {string} */ time) => Math.round((Date.parse(time) - start) / step);
-  const rowsByIndex = new Map(rows.map((row) => [getIndex(row.time ?? ""), row]));
-  const maxCount = Math.max(0, ...rows.map((row) => row.count));
-  const buckets = Array.from({ length: bucketCount }, (_, index) => {
-    const { count = 0, partial = false, covered } = rowsByIndex.get(index) ?? {};
+export function createBuckets(grid, label, zoom, createBucket) {
+  const buckets = grid.rows.map((_, index) => createBucket(index));
+  const chart = createElement("div", "buckets", ...buckets);
+  Object.assign(chart, {
+    tabIndex: 0,
+    role: "group",
+    ariaLabel: `${label}. Arrow keys select, Enter zooms.`,
+  });
+  addRangeSelection(chart, buckets, zoom);
+  return chart;
+}
+
+/** @param {(Row | undefined)[]} rows */
+export function createEarlierNote(rows) {
+  const text = "The logs do not cover all of the earlier period, so its figures with ? may be too low.";
+  return rows.some((row) => row?.previous?.partial) ? createElement("div", "notice", text) : "";
+}
+
+/**
+ * Where the rate rose. The end of a gap in the coverage is no rise, and the start of a log may be none.
+ * @param {TimeGrid} grid
+ * @param {Summary[]} summaries
+ */
+function describeRise(grid, summaries) {
+  // The first bucket is usually cut.
+  const rise = findRise(grid.rows.slice(1).map((row) => row?.count ?? 0));
+  if (!rise) return undefined;
+  const index = rise.index + 1;
+  const isGapEnd = grid.isPartial(index - 1) && !grid.isPartial(Math.min(index + 1, grid.bucketCount - 1));
+  if (isGapEnd) return undefined;
+  const time = grid.getTime(index);
+  const isNear = (/** @type {string} */ start) => Math.abs(Date.parse(start) - Date.parse(time)) <= grid.step;
+  const facts = [
+    `rate rose ${Number.isFinite(rise.ratio) ? `${formatNumber(rise.ratio)}×` : "from 0"} at ${formatTime(time)}`,
+    grid.isPartial(index) ? "in the covered logs" : [],
+    summaries.flatMap(listLogStarts).some(isNear) ? "where some logs start" : [],
+  ];
+  return { index, text: facts.flat().join(", ") };
+}
+
+/**
+ * @param {TimeGrid} grid
+ * @param {Summary[]} summaries Those that may know where the logs start.
+ * @param {(first: number, end: number) => void} zoom Gets the selected range.
+ */
+export function createHistogram(grid, summaries, zoom) {
+  const { rows, window, step } = grid;
+  const maxCount = Math.max(0, ...rows.flatMap((row) => [row?.count ?? 0, row?.previous?.count ?? 0]));
+  const rise = describeRise(grid, summaries);
+  const chart = createBuckets(grid, "Histogram", zoom, (index) => {
+    const { count = 0, partial = false, covered, previous } = rows[index] ?? {};
     const bar = createElement("div", "");
     bar.style.height = count > 0 ? `max(2px, ${(100 * count) / maxCount}%)` : "0";
     const bucket = createElement("div", partial ? "bucket partial" : "bucket", bar);
     bucket.classList.toggle("cut", Boolean(covered));
-    bucket.title = `${formatTime(getTime(index))}: ${formatCount(count)}${partial ? " in the covered logs" : ""}`;
+    bucket.classList.toggle("rise", index === rise?.index);
+    bucket.title = `${formatTime(grid.getTime(index))}: ${formatCount(count)}${partial ? " in the covered logs" : ""}`;
     if (covered) bucket.title += ", in the window's part of this bucket";
+    if (previous) bucket.title += `, earlier ${formatCount(previous.count)}${previous.partial ? "?" : ""}`;
+    if (previous && (previous.count > 0 || !previous.partial)) {
+      const mark = createElement("span", previous.partial ? "earlier uncovered" : "earlier");
+      mark.style.height = `${(100 * previous.count) / (maxCount || 1)}%`;
+      bucket.append(mark);
+    }
     return bucket;
   });
-  const chart = createElement("div", "buckets", ...buckets);
-  addRangeSelection(chart, buckets, (first, end) => {
-    let count = 0;
-    for (let index = first; index < end; index++) count += rowsByIndex.get(index)?.count ?? 0;
-    zoom({ since: getTime(first), until: getTime(end) }, count, end === first + 1);
-  });
-  const hint = `peak ${formatCount(maxCount)} per ${step / 1000} s · drag to zoom`;
-  const labels = [formatTime(window.since), hint, `${formatTime(window.until)} UTC`];
-  return [chart, createElement("div", "axis", ...labels.map((label) => createElement("span", "", label)))];
+  const legend = rows.some((row) => row?.previous) ? " · line: earlier period" : "";
+  const hint = createElement(
+    "span",
+    "hint",
+    `peak ${formatCount(maxCount)} per ${step / 1000} s${legend} · drag to zoom`,
+  );
+  const zoomToRise = () => rise && zoom(Math.max(0, rise.index - RISE_MARGIN_BUCKET_COUNT), grid.bucketCount);
+  const axis = createElement(
+    "div",
+    "axis",
+    createElement("span", "", formatTime(window.since)),
+    hint,
+    rise ? createButton(rise.text, zoomToRise, "rise-label") : "",
+    createElement("span", "", `${formatTime(window.until)} UTC`),
+  );
+  return [chart, axis, createEarlierNote(rows)];
 }
 
 /**
@@ -80,11 +213,6 @@ function addRangeSelection(chart, buckets, select) {
     const { left, width } = chart.getBoundingClientRect();
     return Math.floor(((event.clientX - left) / width) * buckets.length);
   };
-  Object.assign(chart, {
-    tabIndex: 0,
-    role: "group",
-    ariaLabel: "Histogram. Arrow keys select, Enter zooms.",
-  });
   chart.onpointerdown = (event) => {
     if (event.button !== 0) return;
     chart.setPointerCapture(event.pointerId);

@@ -12,7 +12,7 @@ import {
   quoteValue,
 } from "./query-text.js";
 import { createCoverageNote } from "./summary.js";
-import { createLink } from "./url.js";
+import { createLink, readUrl, updateUrl } from "./url.js";
 
 /** @import { Field, Line } from "./records" */
 
@@ -33,6 +33,9 @@ const MAX_PREFIX_LENGTH = 200;
  * @param {boolean} [needsMargin] See `narrowQuery`.
  */
 export function showInspector(line, highlighter, signal, needsMargin = false) {
+  const linked = readUrl();
+  const hasContext = linked.line === line.id && Boolean(linked.context);
+  updateUrl({ line: line.id, time: line.time, context: "" });
   const text = getText(line);
   const fields = createElement("div", "fields");
   const body = createElement(
@@ -52,16 +55,29 @@ export function showInspector(line, highlighter, signal, needsMargin = false) {
     time: line.time,
     around: "true",
   };
+  const details = [...body.children];
+  const toggleContext = async (/** @type {HTMLElement} */ button) => {
+    const isShown = button.ariaPressed !== "true";
+    button.ariaPressed = String(isShown);
+    updateUrl({ context: isShown ? "true" : "" });
+    const context = createElement("div", "context");
+    body.replaceChildren(...(isShown ? [context] : details));
+    if (isShown) await showContext(line, context, signal);
+  };
+  const contextButton = createButton("Context", toggleContext);
   const header = createElement(
     "header",
     "",
-    createButton("Context", () => showContext(line, body, signal)),
+    contextButton,
     createCopyButton("Copy", text),
     createLink("This node, ±2 s", nearby),
     line.trace_id ? createLink("Timeline", { query: line.trace_id, command: "trace" }) : "",
-    createButton("Close", () => getElement("inspector").replaceChildren()),
+    createButton("Close", closeInspector),
   );
   getElement("inspector").replaceChildren(header, body);
+  // On a phone, the page scrolls.
+  body.scrollIntoView({ block: "nearest" });
+  if (hasContext) toggleContext(contextButton).catch(showError);
   const { node, service, level, trace_id } = line;
   for (const [name, value] of Object.entries({ node, service, level, trace_id })) {
     const format = name === "service" ? formatExactTerm : formatTerm;
@@ -77,6 +93,23 @@ export function showInspector(line, highlighter, signal, needsMargin = false) {
       }
     })
     .catch(showError);
+}
+
+export function closeInspector() {
+  updateUrl({ line: "", time: "", context: "" });
+  getElement("inspector").replaceChildren();
+}
+
+/**
+ * The events around a line. Only its node is asked, so no other node delays them.
+ * @param {string} id `node,generation,offset`.
+ * @param {string} time
+ * @param {string} context The number of events on each side.
+ * @param {AbortSignal} signal
+ */
+export function fetchContext(id, time, context, signal) {
+  const nodes = formatTerm("node", id.split(",").slice(0, -2).join(","));
+  return runQuery("context", { query: id, time, context, nodes }, signal);
 }
 
 /**
@@ -175,8 +208,13 @@ function compareFiles(left, right) {
  * @param {AbortSignal} signal
  */
 async function showContext(line, body, signal) {
-  const parameters = { query: line.id, time: line.time, context: CONTEXT_LINE_COUNT };
-  const { line: lines = [], summary } = await runQuery("context", parameters, signal);
+  body.replaceChildren(createElement("div", "muted waiting", `Waiting for ${line.node}`));
+  const { line: lines = [], summary } = await fetchContext(
+    line.id,
+    line.time,
+    CONTEXT_LINE_COUNT,
+    signal,
+  ).finally(() => body.replaceChildren());
   const blocks = sortByPosition(lines).map((other) =>
     createElement("pre", other.id === line.id ? "matched" : "", cleanText(getText(other))),
   );

@@ -1,11 +1,10 @@
 // The list of a filter's lines.
 
-import { runQuery } from "./api.js";
 import { createElement, getElement, highlightText } from "./dom.js";
 import { addMilliseconds, formatRowTime, getPreview } from "./format.js";
-import { showInspector } from "./inspector.js";
+import { fetchContext, showInspector } from "./inspector.js";
 import { List } from "./list.js";
-import { navigate, readUrl, updateUrl } from "./url.js";
+import { navigate, readUrl } from "./url.js";
 
 /** @import { Line, Result } from "./records" */
 
@@ -25,7 +24,6 @@ export class LineView {
     this.#signal = signal;
     this.#inspect = (/** @type {Line} */ line) => {
       this.#linkedId = "";
-      updateUrl({ line: line.id, time: line.time });
       showInspector(line, highlighter, signal);
     };
     this.list = new List({
@@ -58,7 +56,7 @@ export class LineView {
       const window = { since: addMilliseconds(time, -radius), until: addMilliseconds(time, radius) };
       return navigate({ ...parameters, ...window }, "replaceState");
     }
-    const result = await runQuery("context", { query: this.#linkedId, time, context: "0" }, this.#signal);
+    const result = await fetchContext(this.#linkedId, time, "0", this.#signal);
     const [line] = result.line ?? [];
     if (line) this.#inspect(line);
     getElement("link-note").textContent = line
@@ -77,7 +75,7 @@ function createLineRow(line, highlighter) {
     "row line",
     createElement("span", "time muted", formatRowTime(line.time)),
     createElement("span", `level level-${line.level}`, line.level ?? ""),
-    createElement("span", "source muted", `${line.service} ${line.node}`),
+    createElement("span", "source muted", createElement("span", "service", `${line.service} `), line.node),
     createElement("span", "text", highlightText(getPreview(line), highlighter)),
   );
 }

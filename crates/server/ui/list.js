@@ -18,6 +18,8 @@ export class List {
   items = [];
   /** @type {string | undefined} */
   #selectedKey;
+  /** The rows in the document. They are reused, since replacing one ends a selection of its text. @type {Map<Item, HTMLElement>} */
+  #rows = new Map();
   #options;
   #rowHeight;
   /** A click is lost if its row is replaced between the press and the release. */
@@ -122,15 +124,30 @@ export class List {
     if (this.#isPressed) return;
     const start = Math.max(0, Math.floor(this.element.scrollTop / this.#rowHeight) - EXTRA_ROW_COUNT);
     const end = start + Math.ceil(window.innerHeight / this.#rowHeight) + 2 * EXTRA_ROW_COUNT;
-    const rows = this.items.slice(start, end).map((item) => {
-      const row = this.#options.createRow(item);
-      const isSelected = this.#options.getKey(item) === this.#selectedKey;
-      Object.assign(row, { role: "option", ariaSelected: String(isSelected) });
-      row.onclick = () => this.#selectItem(item);
-      if (isSelected) this.element.ariaActiveDescendantElement = row;
-      return row;
-    });
+    const rows = new Map(
+      this.items.slice(start, end).map((item) => [item, this.#rows.get(item) ?? this.#createRow(item)]),
+    );
+    for (const [item, row] of this.#rows) if (!rows.has(item)) row.remove();
+    this.#rows = rows;
     this.#content.style.paddingTop = `${start * this.#rowHeight}px`;
-    this.#content.replaceChildren(...rows);
+    let next = this.#content.firstElementChild;
+    for (const [item, row] of rows) {
+      if (row === next) next = row.nextElementSibling;
+      else this.#content.insertBefore(row, next);
+      const isSelected = this.#options.getKey(item) === this.#selectedKey;
+      row.ariaSelected = String(isSelected);
+      if (isSelected) this.element.ariaActiveDescendantElement = row;
+    }
+  }
+
+  /** @param {Item} item */
+  #createRow(item) {
+    const row = Object.assign(this.#options.createRow(item), { role: "option" });
+    // A drag that selects text ends with a click too.
+    row.onclick = () => {
+      const selection = getSelection();
+      if (!selection || selection.isCollapsed || !row.contains(selection.focusNode)) this.#selectItem(item);
+    };
+    return row;
   }
 }

@@ -57,13 +57,55 @@ export interface Trace {
   shared_events?: (Pick<Line, "id" | "span" | "offset_ms" | "matched" | "first_error"> & { index: number })[];
 }
 
-export interface Row {
+export interface Distribution {
+  count: number;
+  p50: number;
+  p90: number;
+  p99: number;
+}
+
+export interface Figures {
+  count: number;
+  partial: boolean;
+  share?: { count: number; fraction: number | null };
+  value?: Distribution | null;
+  distinct?: number;
+  distinct_exact?: boolean;
+}
+
+export interface Row extends Figures {
   type: "row";
   time?: string;
   group: Record<string, string | null>;
-  count: number;
-  partial: boolean;
   covered?: TimeRange;
+  previous?: Figures;
+}
+
+export interface Edge {
+  type: "edge";
+  caller: string;
+  callee: string;
+  count: number;
+  error_count: number;
+  inferred_count: number;
+  estimated: boolean;
+  value: Distribution | null;
+}
+
+export interface Alert {
+  condition: string;
+  evaluated: string | null;
+  count: number | null;
+  firing: { group: Row["group"]; count: number }[];
+  problem: string | null;
+}
+
+export interface SavedQuery {
+  name: string;
+  description: string | null;
+  command: string;
+  parameters: [string, string][];
+  alert: Alert | null;
 }
 
 export interface NodeCoverage {
@@ -124,6 +166,10 @@ export interface Pattern {
   type: "pattern";
   template: string;
   count: number;
+  level: string | null;
+  first_seen: string;
+  possibly_old?: boolean;
+  histogram: { start: string; step_seconds: number; counts: number[] };
 }
 
 export interface Difference {
@@ -133,8 +179,12 @@ export interface Difference {
   baseline_share: number;
 }
 
-type DataRecord = Pattern | Difference | Line | Trace | Row | NodeStatus | RunningQuery;
+type DataRecord = Pattern | Difference | Line | Trace | Row | Edge | NodeStatus | RunningQuery;
 export type ResultRecord = DataRecord | Summary | Progress;
 
 /** One revision: its records by type, and its summary. */
-export type Result = { [Record in DataRecord as Record["type"]]?: Record[] } & { summary: Summary };
+export type Result = { [Record in DataRecord as Record["type"]]?: Record[] } & {
+  summary: Summary;
+  /** Those of the further queries that the page has joined with it. */
+  otherSummaries?: Summary[];
+};

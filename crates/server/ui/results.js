@@ -1,17 +1,19 @@
 // Runs the page's query, and completes its result in place with each revision.
 
 import { streamRevisions } from "./api.js";
-import { Charts } from "./charts.js";
+import { ChartQueries } from "./chart-queries.js";
+import { showCharts } from "./charts.js";
 import { createButton, createElement, getElement, showError } from "./dom.js";
-import { exportResult } from "./export.js";
+import { exportResult, exportTable } from "./export.js";
 import { findLogRange } from "./fleet.js";
 import { followLines } from "./follow.js";
-import { addMilliseconds, formatCount, formatTime } from "./format.js";
+import { getOrder } from "./form.js";
+import { addMilliseconds, formatTime } from "./format.js";
 import { LineView } from "./line-view.js";
 import { createHighlighter, detectCommand, quoteValue } from "./query-text.js";
-import { createCoverage, createSummary } from "./summary.js";
+import { createCoverage, createSummary, describeWait, listLogStarts } from "./summary.js";
 import { TraceView } from "./trace-view.js";
-import { createLink, formatUrl, NO_SELECTION, navigate, readUrl, updateUrl } from "./url.js";
+import { createLink, formatUrl, NO_SELECTION, navigate, pickOptions, readUrl, updateUrl } from "./url.js";
 
 /** @import { Progress, Result, Summary, TimeWindow } from "./records" */
 /** @import { Parameters } from "./url.js" */
@@ -27,6 +29,8 @@ export class ResultPage {
   #command;
   /** @type {Parameters} */
   #query;
+  /** The parameters that order the list, and no chart. @type {Parameters} */
+  #order;
   #view;
   #signal;
   #running = new AbortController();
@@ -45,10 +49,14 @@ export class ResultPage {
    * @param {Parameters} parameters
    * @param {AbortSignal} signal
    */
-  constructor({ command, query, since, until, limit, margin, lookback }, signal) {
+  constructor(parameters, signal) {
+    const { command, query, since, until, limit, reverse, sort } = parameters;
     const detected = command ? { command, query } : detectCommand(query);
     this.#command = detected.command;
-    this.#query = { query: detected.query, since, until, limit, margin, lookback };
+    this.#query = { ...pickOptions(parameters), query: detected.query, since, until, limit };
+    if (this.#command === "search") Object.assign(this.#query, { key: "", link: "", "no-link": "" });
+    const isByDuration = this.#command === "traces" && sort === "duration";
+    this.#order = this.#command === "trace" ? {} : { reverse, sort: isByDuration ? sort : "" };
     this.#end = until || this.#command === "trace" || Date.parse(since) > Date.now() ? "" : "now";
     this.#signal = signal;
     const highlighter = createHighlighter(query);
@@ -57,6 +65,8 @@ export class ResultPage {
         ? new LineView(highlighter, signal)
         : new TraceView(this.#command === "trace", highlighter, signal);
     getElement("main").className = this.#command;
+    const hasMetrics = Boolean(parameters.share || parameters.value) && !parameters.follow;
+    getElement("metrics").classList.toggle("expected", hasMetrics);
   }
 
   /** @returns {Promise<void>} */
@@ -64,7 +74,12 @@ export class ResultPage {
     this.#running.abort();
     this.#running = new AbortController();
     const signal = AbortSignal.any([this.#signal, this.#running.signal]);
-    const parameters = { ...this.#query, ...(this.#end && { until: this.#end }), revisions: "true" };
+    const parameters = {
+      ...this.#query,
+      ...this.#order,
+      ...(this.#end && { until: this.#end }),
+      revisions: "true",
+    };
     const isEndNew = this.#end === "now";
     getElement("progress").textContent = "Searching";
     getElement("actions").replaceChildren(createButton("Cancel", () => this.#cancel()));
@@ -102,7 +117,8 @@ export class ResultPage {
    */
   async #findLaterEnd(signal) {
     const query = this.#command === "search" ? this.#query.query : "*";
-    const parameters = { query, since: this.#end, limit: "1", revisions: "true" };
+    const { nodes, extract } = this.#query;
+    const parameters = { query, nodes, extract, since: this.#end, limit: "1", revisions: "true" };
     for await (const { line: [newest] = [], summary } of streamRevisions("search", parameters, signal)) {
       const lead = newest ? Date.parse(newest.time) - Date.parse(summary.coverage.until) : 0;
       if (lead <= MIN_CLOCK_LEAD_MILLISECONDS) break;
@@ -122,7 +138,7 @@ export class ResultPage {
   async #showRevision(result) {
     const { summary } = result;
     this.#showCoverage(summary);
-    getElement("summary").replaceChildren(...createSummary(summary, this.#getNoun()));
+    getElement("summary").replaceChildren(...createSummary(summary, this.#getNoun(), getOrder(this.#order)));
     if (summary.final) getElement("progress").replaceChildren();
     await this.#view.showRevision(result);
     this.#signal.throwIfAborted();
@@ -135,7 +151,7 @@ export class ResultPage {
     if (!summary.final) return;
     // A node that is not covered may have matches after the newest that is known.
     // An end would also limit the timelines and absences of a pattern.
-    const hasNewest = this.#command === "search" && summary.status === "complete" && summary.returned > 0;
+    const hasNewest = this.#listsNewestLines() && summary.status === "complete" && summary.returned > 0;
     const until = hasNewest ? window.until : (summary.query.until ?? "");
     getElement("actions").replaceChildren(...this.#createActions(summary, { since: window.since, until }));
     if (summary.count.total === 0) await this.#suggestQuery(summary);
@@ -144,8 +160,12 @@ export class ResultPage {
   /** @param {TimeWindow} window The result of `fixWindow`. */
   #getQueryWindow(window) {
     // An end would take the events that are dated ahead out of their traces.
-    const isOpen = this.#command === "traces" && !this.#end && !this.#query.until;
+    const isOpen = !this.#listsNewestLines() && !this.#end && !this.#query.until;
     return isOpen ? { ...window, until: "" } : window;
+  }
+
+  #listsNewestLines() {
+    return this.#command === "search" && !this.#order.reverse;
   }
 
   #getNoun() {
@@ -174,12 +194,10 @@ export class ResultPage {
     const signal = AbortSignal.any([this.#signal, this.#charts.signal]);
     let { since } = window;
     if (since === "all") {
-      const range = await findLogRange(signal, status === "complete");
+      const range = await findLogRange(summary, signal, status === "complete");
       signal.throwIfAborted();
       // The status lags behind the lines that are not indexed yet.
-      const gaps = coverage.nodes.flatMap((node) => node.gaps);
-      const logStarts = gaps.flatMap(({ reason, to }) => (reason === "before_oldest_log" ? to : []));
-      [since] = [range?.since, first_seen, logStarts].flatMap((time) => time ?? []).sort();
+      [since] = [range?.since, first_seen, listLogStarts(summary)].flatMap((time) => time ?? []).sort();
       if (!(since < window.until)) since = coverage.since;
       else if (final && range?.isComplete) {
         this.#logStart = since;
@@ -187,7 +205,7 @@ export class ResultPage {
       }
     }
     const query = { ...this.#query, ...this.#getQueryWindow(window), limit: "" };
-    await new Charts(this.#command, query, summary, signal).show({ ...window, since });
+    await showCharts(new ChartQueries(this.#command, query, summary, signal), { ...window, since });
   }
 
   /**
@@ -201,24 +219,45 @@ export class ResultPage {
       this.#query = { ...this.#query, ...window, limit };
       return this.run();
     };
-    const save = async (/** @type {HTMLButtonElement} */ button) => {
-      button.disabled = true;
-      await exportResult(this.#command, { ...this.#query, ...window }, this.#getNoun(), this.#signal);
-      button.disabled = false;
-    };
-    const follow = () => navigate({ ...readUrl(), ...NO_SELECTION, until: "", follow: "true" });
-    return [
-      returned < count.total ? createButton("More", showMore) : "",
-      count.total > 0 ? createButton("Export", save) : "",
-      this.#command === "search" ? createButton("Follow", follow) : "",
+    const query = { ...this.#query, ...this.#order, ...window };
+    const createExportButton = (/** @type {string} */ text, /** @type {() => Promise<void>} */ saveResult) =>
+      createButton(text, async (button) => {
+        button.disabled = true;
+        await saveResult();
+        button.disabled = false;
+      });
+    const createChangeButton = (
+      /** @type {string} */ text,
+      /** @type {Parameters} */ changes,
+      className = "",
+    ) => createButton(text, () => navigate({ ...readUrl(), ...NO_SELECTION, ...changes }), className);
+    const { since, until, value } = readUrl();
+    const hasCharts = this.#command !== "trace";
+    const buttons = [
+      hasCharts &&
+        (since !== "all" || until) &&
+        createChangeButton("Whole retention", { since: "all", until: "" }),
+      this.#command === "traces" &&
+        !value &&
+        count.total > 0 &&
+        createChangeButton("Durations", { value: "duration" }),
+      returned < count.total && createButton("More", showMore),
+      count.total > 0 &&
+        createExportButton("Export", () => exportResult(this.#command, query, this.#getNoun(), this.#signal)),
+      count.total > 0 &&
+        createExportButton("CSV", () => exportTable(this.#command, { ...query, limit: "all" }, this.#signal)),
+      this.#command === "search" &&
+        createChangeButton("Follow", { until: "", reverse: "", follow: "true" }, "live"),
     ];
+    return buttons.map((button) => button || "");
   }
 
   /**
    * Offers a way out of an empty result.
    * @param {Summary} summary
    */
-  async #suggestQuery({ status, coverage }) {
+  async #suggestQuery(summary) {
+    const { status, coverage } = summary;
     /** @type {Parameters} */
     const parameters = { ...readUrl(), ...NO_SELECTION, command: "" };
     if (this.#command === "trace") {
@@ -234,7 +273,7 @@ export class ResultPage {
       return getElement("link-note").append(createLink("Search for this ID as a word", search));
     }
     if (status !== "complete") return;
-    const range = await findLogRange(this.#signal, true);
+    const range = await findLogRange(summary, this.#signal, true);
     if (range?.isComplete && (range.until <= coverage.since || coverage.until <= range.since)) {
       const text = `Search the logs' own range, ${formatTime(range.since)} to ${formatTime(range.until)} UTC`;
       getElement("link-note").append(
@@ -250,15 +289,15 @@ export class ResultPage {
  * @param {Result} result
  */
 function fixWindow({ line = [], trace = [], summary: { query, coverage } }) {
-  const newest = line[0]?.time ?? trace[0]?.match_time ?? "";
+  const times = [...line.map(({ time }) => time), ...trace.map(({ match_time }) => match_time)];
+  const newest = times.sort().at(-1) ?? "";
   const until = query.until ?? (newest < coverage.until ? coverage.until : addMilliseconds(newest, 1));
   return { since: query.since ?? "all", until };
 }
 
 /** @param {Progress} progress */
-function showProgress({ finished_node_count, node_count, waiting_for }) {
-  const counts = `${formatCount(finished_node_count)}/${formatCount(node_count)} nodes`;
-  getElement("progress").textContent = `Searching: ${counts}, waiting for ${waiting_for.join(", ")}`;
+function showProgress(progress) {
+  getElement("progress").textContent = `Searching: ${describeWait(progress)}`;
 }
 
 /**

@@ -2,8 +2,9 @@
 
 import { createElement } from "./dom.js";
 import { formatCount, formatMilliseconds, formatQuantity, formatShare, formatTime } from "./format.js";
+import { createNotice, replaceFlags } from "./notices.js";
 
-/** @import { NodeCoverage, Summary, TimeRange } from "./records" */
+/** @import { NodeCoverage, Progress, Summary, TimeRange } from "./records" */
 
 const NAMED_NODE_COUNT = 5;
 const NAMED_SERVICE_COUNT = 3;
@@ -11,20 +12,22 @@ const NAMED_SERVICE_COUNT = 3;
 /**
  * @param {Summary} summary
  * @param {string} noun What the query counts, in the singular.
+ * @param {string} [order] The adjective for the listed results, if they are those that the query counts.
  */
-export function createSummary({ count, returned, first_seen, notices, stats }, noun) {
+export function createSummary({ count, returned, first_seen, notices, stats, query }, noun, order) {
   const total = `${formatQuantity(count.total, noun)}${count.exact ? "" : " in the covered logs"}`;
   const facts = [
     count.estimate && `an estimated ${formatCount(count.estimate.value)} in the whole window`,
     count.possible > 0 && `${formatCount(count.certain)} certain, ${formatCount(count.possible)} possible`,
-    returned < count.total && `showing the newest ${formatCount(returned)}`,
-    first_seen && `first seen ${formatTime(first_seen)}`,
+    order && returned < count.total && `showing the ${order} ${formatCount(returned)}`,
+    first_seen &&
+      `first in ${query.since ? "this window" : "the retained logs"} at ${formatTime(first_seen)}`,
     formatMilliseconds(stats.elapsed_ms),
   ];
   return [
     createElement("strong", "", total),
     createElement("span", "muted", ` · ${facts.filter(Boolean).join(" · ")}`),
-    ...notices.map((notice) => createElement("div", "notice", notice)),
+    ...notices.map(createNotice),
   ];
 }
 
@@ -43,7 +46,7 @@ export function createCoverage({ status, final, reason, query, coverage, groups 
   const nodeCounts = `${formatCount(searched.length - incomplete.length)}/${formatCount(searched.length)} nodes`;
   const facts = [
     `${final ? status.toUpperCase() : "SO FAR"} ${nodeCounts}`,
-    reason,
+    reason && replaceFlags(reason),
     names.join(", "),
     incomplete.length > names.length && `+${formatCount(incomplete.length - names.length)} more`,
     `${since ? formatTime(since) : "all logs up"} to ${formatTime(coverage.until)} UTC`,
@@ -78,16 +81,52 @@ function describeDeletedLogs(nodes) {
  * What a result that stands beside the main one lacks, and its notices. Empty if there is nothing to say.
  * @param {Summary} summary
  * @param {string[]} [shownNotices] The notices that the page already has.
+ * @param {boolean} [isWaiting] The pending nodes will still be added.
  */
-export function createCoverageNote({ status, reason, coverage, notices }, shownNotices = []) {
-  const nodes = listFailedNodes(coverage.nodes);
-  const names = nodes.slice(0, NAMED_NODE_COUNT).map(({ node }) => node);
-  if (nodes.length > names.length) names.push(`+${formatCount(nodes.length - names.length)} more`);
-  const gaps = [reason ?? [], names.length > 0 ? `not covered: ${names.join(", ")}` : []].flat();
+export function createCoverageNote(summary, shownNotices = [], isWaiting = false) {
+  const { status, reason, coverage, notices } = summary;
+  const failed = listFailedNodes(coverage.nodes).map(({ node }) => node);
+  const pending = isWaiting ? listNodes(summary, "pending") : [];
+  const facts = [
+    status.toUpperCase(),
+    reason,
+    failed.length > 0 && `not covered: ${formatNodes(failed)}`,
+    pending.length > 0 && `waiting for ${formatNodes(pending)}`,
+  ];
   const texts = notices.filter((notice) => !shownNotices.includes(notice));
-  if (status !== "complete") texts.unshift([status.toUpperCase(), ...gaps].join(" · "));
-  const lines = texts.map((text) => createElement("div", "", text));
+  if (status !== "complete") texts.unshift(facts.filter(Boolean).join(" · "));
+  const lines = texts.map((text) => createElement("div", "", replaceFlags(text)));
   return lines.length > 0 ? createElement("div", "notice", ...lines) : "";
+}
+
+/** @param {string[]} names */
+function formatNodes(names) {
+  const rest = names.length > NAMED_NODE_COUNT ? `+${formatCount(names.length - NAMED_NODE_COUNT)} more` : [];
+  return [names.slice(0, NAMED_NODE_COUNT), rest].flat().join(", ");
+}
+
+/** @param {Progress} progress */
+export function describeWait({ finished_node_count, node_count, waiting_for }) {
+  const counts = `${formatCount(finished_node_count)}/${formatCount(node_count)} nodes`;
+  return waiting_for.length > 0 ? `${counts}, waiting for ${waiting_for.join(", ")}` : counts;
+}
+
+/**
+ * The names of the nodes that have one of `statuses`.
+ * @param {Summary} summary
+ * @param {...NodeCoverage["status"]} statuses
+ */
+export function listNodes({ coverage }, ...statuses) {
+  return coverage.nodes.flatMap(({ node, status }) => (statuses.includes(status) ? node : []));
+}
+
+/**
+ * The times within the window at which logs start, oldest first.
+ * @param {Summary} summary
+ */
+export function listLogStarts({ coverage }) {
+  const gaps = coverage.nodes.flatMap((node) => node.gaps);
+  return gaps.flatMap(({ reason, to }) => (reason === "before_oldest_log" ? to : [])).sort();
 }
 
 /**

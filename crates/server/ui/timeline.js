@@ -3,6 +3,7 @@
 import { createElement, highlightText } from "./dom.js";
 import { formatMilliseconds, formatQuantity, formatTime, getPreview } from "./format.js";
 import { List } from "./list.js";
+import { replaceFlags } from "./notices.js";
 
 /** @import { Line, Span, Trace } from "./records" */
 /** @typedef {{span: Span, events: Line[], event?: Line}} Item A span's bar or, with `event`, one of its lines. */
@@ -57,6 +58,16 @@ export class Timeline {
     this.#filterItems();
   }
 
+  /**
+   * Selects an event without opening it, and lists all events if it would be hidden.
+   * @param {Line} event
+   */
+  revealEvent(event) {
+    this.#checkbox.checked ||= !event.matched && !isError(event);
+    this.#filterItems();
+    this.#list.revealItem(event.id);
+  }
+
   #filterItems() {
     const isShown = (/** @type {Item} */ { event }) =>
       this.#checkbox.checked || !event || event.matched || isError(event);
@@ -83,7 +94,7 @@ function describeTrace(trace) {
     spans.some((span) => span.inferred) && "~ nesting inferred",
   ];
   const warnings = [
-    trace.reason && `possible: ${trace.reason}`,
+    trace.reason && `possible: ${replaceFlags(trace.reason)}`,
     trace.truncated && "truncated",
     trace.whole === false && "may lack the events of nodes or times that are not covered",
   ];

@@ -3,13 +3,13 @@
 import { runQuery } from "./api.js";
 import { createElement, getElement } from "./dom.js";
 import { formatRowTime, getPreview } from "./format.js";
-import { showInspector } from "./inspector.js";
+import { closeInspector, showInspector } from "./inspector.js";
 import { List } from "./list.js";
 import { createCoverageNote } from "./summary.js";
 import { formatTraceDuration, Timeline } from "./timeline.js";
-import { readUrl, updateUrl } from "./url.js";
+import { pickOptions, readUrl, updateUrl } from "./url.js";
 
-/** @import { Result, Trace } from "./records" */
+/** @import { Line, Result, Trace } from "./records" */
 
 export class TraceView {
   /** @type {List<Trace>} */
@@ -18,6 +18,8 @@ export class TraceView {
   #timeline;
   /** The trace that is on the screen, or that the page's URL asks for. */
   #selectedId = readUrl().trace;
+  /** The event of the page's URL, until it is shown. */
+  #linkedEventId = readUrl().line;
   /** @type {(time: string) => boolean} */
   #isOutsideWindow = () => false;
   #hasList;
@@ -38,7 +40,10 @@ export class TraceView {
       lineCount: 2,
       getKey: (trace) => trace.trace_id,
       createRow: createTraceRow,
-      select: (trace) => this.#openTrace(trace),
+      select: (trace) => {
+        this.#linkedEventId = "";
+        this.#openTrace(trace);
+      },
     });
   }
 
@@ -54,6 +59,7 @@ export class TraceView {
       : traces[0];
     if (selected && this.#timeline) {
       this.#timeline.setTrace(selected);
+      this.#openLinkedEvent(selected);
       getElement("link-note").replaceChildren();
     } else if (selected) {
       this.#openTrace(selected);
@@ -67,7 +73,11 @@ export class TraceView {
 
   async #findLinkedTrace() {
     const id = this.#selectedId;
-    const { trace: traces = [], summary } = await runQuery("trace", { query: id }, this.#signal);
+    const { trace: traces = [], summary } = await runQuery(
+      "trace",
+      { ...pickOptions(readUrl()), query: id },
+      this.#signal,
+    );
     if (this.#timeline) return;
     if (traces[0]) this.#openTrace(traces[0]);
     const note = traces[0]
@@ -81,10 +91,25 @@ export class TraceView {
     this.#selectedId = trace.trace_id;
     updateUrl({ trace: trace.trace_id });
     getElement("link-note").replaceChildren();
-    getElement("inspector").replaceChildren();
+    if (!this.#linkedEventId) closeInspector();
     this.#timeline = new Timeline(getElement("timeline"), trace, this.#highlighter, (line) =>
-      showInspector(line, this.#highlighter, this.#signal, this.#isOutsideWindow(line.time)),
+      this.#inspect(line),
     );
+    this.#openLinkedEvent(trace);
+  }
+
+  /** @param {Trace} trace A later revision may be the first to have the event. */
+  #openLinkedEvent(trace) {
+    const event = trace.events.find(({ id }) => id === this.#linkedEventId);
+    if (!event) return;
+    this.#inspect(event);
+    this.#timeline?.revealEvent(event);
+  }
+
+  /** @param {Line} line */
+  #inspect(line) {
+    this.#linkedEventId = "";
+    showInspector(line, this.#highlighter, this.#signal, this.#isOutsideWindow(line.time));
   }
 }
 

@@ -5,25 +5,82 @@ import { createElement } from "./dom.js";
 /** @typedef {Record<string, string>} Parameters */
 
 /** What a new query or window no longer has. */
-export const NO_SELECTION = { trace: "", line: "", time: "", limit: "", around: "" };
+export const NO_SELECTION = {
+  trace: "",
+  line: "",
+  time: "",
+  context: "",
+  limit: "",
+  around: "",
+  service: "",
+};
+/** The parameters in the form's Options, which apply to every query of the page. */
+export const OPTION_NAMES = [
+  "nodes",
+  "extract",
+  "lookback",
+  "margin",
+  "settle",
+  "clock-skew",
+  "key",
+  "link",
+  "no-link",
+  "certain",
+];
+/** What joins the values of a repeated parameter. @type {Record<string, string | undefined>} */
+const SEPARATORS = { by: ",", link: "\n", extract: "\n" };
+
+/**
+ * Takes the API's spellings too, as saved queries and the links of alerts have them.
+ * @param {Iterable<[string, string]>} pairs
+ */
+export function decodeParameters(pairs) {
+  /** @type {Parameters} */
+  const parameters = {};
+  for (const [spelling, value] of pairs) {
+    const name = spelling.replaceAll("_", "-");
+    if (["reverse", "certain", "no-link"].includes(name)) parameters[name] = value === "false" ? "" : "true";
+    else
+      parameters[name] =
+        parameters[name] && SEPARATORS[name] ? parameters[name] + SEPARATORS[name] + value : value;
+  }
+  return parameters;
+}
+
+/** @param {Parameters} parameters Empty values are left out. */
+export function encodeParameters(parameters) {
+  const pairs = Object.entries(parameters).flatMap(([name, text = ""]) =>
+    (SEPARATORS[name] === "\n" ? text.split("\n") : [text]).map((value) => [name, value]),
+  );
+  return new URLSearchParams(pairs.filter(([, value]) => value));
+}
+
+/**
+ * @param {Parameters} parameters
+ * @returns {Parameters}
+ */
+export function pickOptions(parameters) {
+  return Object.fromEntries(OPTION_NAMES.map((name) => [name, parameters[name]]));
+}
 
 /** @returns {Parameters} */
 export function readUrl() {
-  return Object.fromEntries(new URLSearchParams(location.search));
+  return decodeParameters(new URLSearchParams(location.search));
 }
 
 /** @param {Parameters} parameters */
 export function formatUrl(parameters) {
-  return `?${new URLSearchParams(Object.entries(parameters).filter(([, value]) => value))}`;
+  return `?${encodeParameters(parameters)}`;
 }
 
 /**
  * Shows the page for `parameters`.
  * @param {Parameters} parameters
  * @param {"pushState" | "replaceState"} [method]
+ * @param {string} [note] Stands above the result. It is not in the URL, where anyone could write it.
  */
-export function navigate(parameters, method = "pushState") {
-  history[method](null, "", formatUrl(parameters));
+export function navigate(parameters, method = "pushState", note = "") {
+  history[method]({ note }, "", formatUrl(parameters));
   dispatchEvent(new PopStateEvent("popstate"));
 }
 
@@ -32,7 +89,7 @@ export function navigate(parameters, method = "pushState") {
  * @param {Parameters} changes
  */
 export function updateUrl(changes) {
-  history.replaceState(null, "", formatUrl({ ...readUrl(), ...changes }));
+  history.replaceState(history.state, "", formatUrl({ ...readUrl(), ...changes }));
 }
 
 /**

@@ -1,0 +1,169 @@
+// The service graph of all traces or of a query's, as a drawing and a table. An edge opens its traces.
+
+import { streamRevisions } from "./api.js";
+import { createButton, createElement, getElement } from "./dom.js";
+import { exportTable } from "./export.js";
+import { cleanText, formatCount, formatMilliseconds, formatQuantity, formatShare } from "./format.js";
+import { drawGraph, isFailing } from "./graph-drawing.js";
+import { detectCommand, formatTerm } from "./query-text.js";
+import { createCoverage, createSummary, describeWait } from "./summary.js";
+import { createLink, formatUrl, navigate, pickOptions, readUrl, updateUrl } from "./url.js";
+
+/** @import { Edge, Result } from "./records" */
+/** @import { Parameters } from "./url.js" */
+
+/** About as many fit on a screen. */
+const DEFAULT_DRAWN_EDGE_COUNT = 30;
+const MAX_DRAWN_EDGE_COUNT = 300;
+const MAX_LISTED_EDGE_COUNT = 1000;
+const COLUMNS = ["caller → callee", "calls", "errors", "p50", "p99"];
+
+/**
+ * The pattern for what the user typed. A filter selects the traces that have such a line.
+ * @param {string} text
+ */
+function toPattern(text) {
+  const { command, query } = detectCommand(text.trim());
+  if (command === "trace") return `{${formatTerm("trace_id", query)}}`;
+  return command === "search" && query ? `{${query}}` : query;
+}
+
+/**
+ * The page of the graph's traces that have the call `edge`.
+ * @param {Parameters} query
+ * @param {Edge} edge
+ * @param {{filter?: string, bound?: string}} callee Further tests of the callee's span.
+ */
+function getEdgeTarget(query, edge, { filter = "", bound = "" } = {}) {
+  const call = `{${formatTerm("service", edge.caller)}} > {${formatTerm("service", edge.callee)}${filter}}${bound}`;
+  return { ...query, query: query.query ? `(${query.query}) and (${call})` : call };
+}
+
+/**
+ * @param {Parameters} query
+ * @param {Edge} edge
+ */
+function createEdgeRow(query, edge) {
+  const { caller, callee, count, error_count, inferred_count, estimated, value } = edge;
+  const formatEstimate = (/** @type {number} */ number) => `${estimated ? "≈" : ""}${formatCount(number)}`;
+  const name = createLink(cleanText(`${caller} → ${callee}`), getEdgeTarget(query, edge));
+  const inferred = createElement("span", "muted", inferred_count > 0 ? " ~" : "");
+  inferred.title = `${formatQuantity(inferred_count, "call")} inferred from timestamps`;
+  const errors = createLink(
+    `${formatEstimate(error_count)} (${formatShare(error_count / count)})`,
+    getEdgeTarget(query, edge, { filter: " level>=error" }),
+  );
+  errors.className = isFailing(edge) ? "level-error" : "";
+  // A percentile is within 1% of the true value.
+  const bound = ` span_duration>=${Math.floor(990 * (value?.p99 ?? 0))}us`;
+  const slowest = createLink(formatMilliseconds(value?.p99 ?? null), {
+    ...getEdgeTarget(query, edge, { bound }),
+    sort: "duration",
+  });
+  const cells = [
+    [name, inferred],
+    [formatEstimate(count)],
+    [error_count > 0 ? errors : "0"],
+    [formatMilliseconds(value?.p50 ?? null)],
+    [value ? slowest : "–"],
+  ];
+  return createElement("tr", "", ...cells.map((cell) => createElement("td", "", ...cell)));
+}
+
+/**
+ * Shows the edges of the service that the page's URL selects, or all. Failing edges come first.
+ * @param {Parameters} query
+ * @param {Result} result
+ */
+function showEdges(query, result, drawnCount = DEFAULT_DRAWN_EDGE_COUNT) {
+  const { service } = readUrl();
+  const selectService = (/** @type {string} */ name) => {
+    updateUrl({ service: name === service ? "" : name });
+    showEdges(query, result);
+  };
+  const edges = (result.edge ?? [])
+    .filter(({ caller, callee }) => !service || [caller, callee].includes(service))
+    .sort((left, right) => Number(isFailing(right)) - Number(isFailing(left)));
+  const describeEdge = (/** @type {Edge} */ edge) => ({
+    href: formatUrl(getEdgeTarget(query, edge)),
+    title: cleanText(
+      `${edge.caller} → ${edge.callee}: ${edge.estimated ? "about " : ""}${formatQuantity(edge.count, "call")}, ${formatShare(edge.error_count / edge.count)} with errors, p99 ${formatMilliseconds(edge.value?.p99 ?? null)}`,
+    ),
+  });
+  const notes = [
+    edges.some(({ estimated }) => estimated) && "Estimated from a sample, which may lack rare calls.",
+    edges.length > drawnCount && `Only ${drawnCount} are drawn: the failing and the most frequent.`,
+    edges.length > MAX_LISTED_EDGE_COUNT && `Only ${formatCount(MAX_LISTED_EDGE_COUNT)} are listed.`,
+    edges.length === 0 && "No covered trace has such a call from one service to another.",
+  ];
+  const header = createElement(
+    "header",
+    "",
+    createElement(
+      "strong",
+      "",
+      `${formatQuantity(edges.length, "edge")}${service ? ` of ${cleanText(service)}` : ""}`,
+    ),
+    service ? createButton("All services", () => selectService("")) : "",
+    createElement(
+      "span",
+      "muted",
+      "An edge opens its traces, and a service shows only its own edges. Red: 1% or more have errors. Dashed, ~: inferred from timestamps.",
+    ),
+    createElement("span", "notice", notes.filter(Boolean).join(" ")),
+    drawnCount < Math.min(edges.length, MAX_DRAWN_EDGE_COUNT)
+      ? createButton("Draw more", () => showEdges(query, result, MAX_DRAWN_EDGE_COUNT))
+      : "",
+  );
+  const drawing = edges.length > 0 ? drawGraph(edges.slice(0, drawnCount), describeEdge, selectService) : "";
+  const table = createElement(
+    "table",
+    "",
+    createElement("tr", "muted", ...COLUMNS.map((name) => createElement("th", "", name))),
+    ...edges.slice(0, MAX_LISTED_EDGE_COUNT).map((edge) => createEdgeRow(query, edge)),
+  );
+  const parts = [drawing, table].map((part) => createElement("div", "scroll", part));
+  getElement("results").replaceChildren(header, createElement("div", "graph-parts", ...parts));
+}
+
+/**
+ * @param {Parameters} parameters
+ * @param {AbortSignal} signal
+ */
+export async function showGraph(parameters, signal) {
+  const { since, until } = parameters;
+  const query = {
+    ...pickOptions(parameters),
+    certain: "",
+    query: toPattern(parameters.query ?? ""),
+    since,
+    until,
+  };
+  const progress = getElement("progress");
+  const listResults = createButton("List the results", () =>
+    navigate({ ...readUrl(), view: "", service: "" }),
+  );
+  getElement("main").className = "graph";
+  progress.textContent = "Searching";
+  const revisions = streamRevisions("graph", { ...query, revisions: "true" }, signal, (record) => {
+    progress.textContent = `Searching: ${describeWait(record)}`;
+  });
+  try {
+    for await (const result of revisions) {
+      const { summary } = result;
+      getElement("coverage").replaceChildren(createCoverage(summary));
+      if (summary.status === "refused") return;
+      getElement("summary").replaceChildren(...createSummary({ ...summary, first_seen: undefined }, "trace"));
+      const fixedQuery = {
+        ...query,
+        since: summary.query.since ?? "all",
+        until: summary.query.until ?? summary.coverage.until,
+      };
+      showEdges(fixedQuery, result);
+      const saveEdges = createButton("CSV", () => exportTable("graph", fixedQuery, signal));
+      getElement("actions").replaceChildren(parameters.query ? listResults : "", saveEdges);
+    }
+  } finally {
+    if (!signal.aborted) progress.replaceChildren();
+  }
+}
