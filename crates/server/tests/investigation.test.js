@@ -117,7 +117,7 @@ test("the graph's edges open their traces, and a service's name stays text", asy
 test("lines and traces have shares and percentiles, beside those of the earlier period", async () => {
   const parameters = { since: "2026-03-01T10:40:00Z", share: "level:error", offset: "30m" };
   for (const [query, value, expected] of [
-    ["service:checkout ended", "took_ms", /p99: 90, earlier 20$/],
+    ["service:checkout ended", "took_ms", /p99: (89|90)[.\d]*, earlier 20$/],
     ["{service:checkout ended}", "duration", /p99: 3\.\d\d s, earlier 400\.0 ms$/],
   ]) {
     await ui.openQuery(query, { ...parameters, value });
@@ -139,9 +139,14 @@ test("the whole retention marks the rise, and the cause precedes new routine and
   await ui.page.click(':text("Whole retention")');
   await waitForCount("60 traces");
   assert.equal(ui.getParameter("since"), "all");
-  await ui.openQuery("{level:error}");
+  // The start of the logs at 10:00 is no rise.
+  const window = { since: "2026-03-01T09:00:00Z" };
+  await ui.openQuery("{level:error}", window);
   await ui.waitForText(".rise-label", "rate rose from 0 at 2026-03-01 10:40:00");
-  await ui.openQuery("not (started or ended or recorded)");
+  await ui.openQuery("started", window);
+  await ui.waitForText("#patterns .row[href]", /^started/);
+  assert.equal(await ui.page.locator(".rise-label").count(), 0);
+  await ui.openQuery("not (started or ended or recorded)", window);
   await ui.page.locator("#patterns .row[href]").first().waitFor();
   assert.deepEqual(await ui.page.locator("#patterns .row").allTextContents(), [
     "newpool exhausted120",

@@ -94,7 +94,8 @@ export async function showCharts(queries, axis) {
   if (by) showGroups(queries, links, { id: "groups", title: `By ${by}`, limit, changes: figures }, axis);
   const seriesCount = by ? MAX_SERIES_COUNT : 1;
   const maxPointCount = queries.summary.count.total / seriesCount / RESULTS_PER_POINT;
-  const grid = (await firstGrid.promise)?.mergeBuckets(preferredStep ? Infinity : maxPointCount, traceOffset);
+  const countGrid = await firstGrid.promise;
+  const grid = countGrid?.mergeBuckets(preferredStep ? Infinity : maxPointCount, traceOffset);
   if (grid && (share || value)) {
     const changes = {
       ...figures,
@@ -111,10 +112,11 @@ export async function showCharts(queries, axis) {
     );
   }
   if (queries.summary.count.total === 0) return;
+  const logStart = countGrid?.getTime(countGrid.findFirstLoggedIndex(queries.summary)) ?? axis.since;
   const origins = { id: "origins", title: "Where errors begin", limit: MAX_CAUSE_COUNT };
   await Promise.all([
     isSearch || showGroups(queries, links, { ...origins, changes: { by: `${ERROR_PREFIX}service` } }, axis),
     showDifferences(queries, links),
-    showMessages(queries, links, axis),
+    showMessages(queries, links, { ...axis, since: logStart }),
   ]);
 }

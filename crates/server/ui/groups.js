@@ -122,13 +122,13 @@ export function showGroups(queries, links, { id, title, limit, changes }, axis) 
       const { row: rows = [] } = result;
       if (rows.length === 0) return [];
       const selection = changes.sort ? `groups with the highest ${changes.sort}` : "largest groups";
-      const controls = [isSearch ? createSortSelect(changes) : "", createButton("Groups as CSV", saveGroups)];
+      const controls = [isSearch ? createSortSelect(changes) : "", createButton("CSV", saveGroups)];
       return [
+        id === "groups" ? createElement("div", "group-controls", ...controls) : "",
         ...rows.slice(0, limit).map((row) => createGroup(row, result, isLast)),
         rows.length > limit
           ? createElement("div", "muted", `Only the ${limit} ${selection} are listed.`)
           : "",
-        id === "groups" ? createElement("div", "group-controls", ...controls) : "",
       ];
     },
   );

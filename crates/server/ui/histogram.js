@@ -3,7 +3,7 @@
 import { createButton, createElement } from "./dom.js";
 import { formatCount, formatNumber, formatTime } from "./format.js";
 import { findRise } from "./rise.js";
-import { listLogStarts } from "./summary.js";
+import { findMedianLogStart, listLogStarts } from "./summary.js";
 
 /** @import { Row, Summary, TimeWindow } from "./records" */
 
@@ -60,6 +60,17 @@ export class TimeGrid {
   /** @param {number} index */
   isPartial(index) {
     return Boolean(this.rows[index]?.partial);
+  }
+
+  /**
+   * The first bucket after those that are empty because the logs do not reach back to them.
+   * @param {Summary} summary
+   */
+  findFirstLoggedIndex(summary) {
+    const logStart = Date.parse(findMedianLogStart(summary) ?? this.window.since);
+    const isLogged = (/** @type {Row | undefined} */ row, /** @type {number} */ index) =>
+      Boolean(row?.count) || Date.parse(this.getTime(index + 1)) > logStart;
+    return Math.max(0, this.rows.findIndex(isLogged));
   }
 
   /**
@@ -121,7 +132,7 @@ export function createBuckets(grid, label, zoom, createBucket) {
 }
 
 /** @param {(Row | undefined)[]} rows */
-export function createEarlierNote(rows) {
+function createEarlierNote(rows) {
   const text = "The logs do not cover all of the earlier period, so its figures with ? may be too low.";
   return rows.some((row) => row?.previous?.partial) ? createElement("div", "notice", text) : "";
 }
@@ -132,10 +143,11 @@ export function createEarlierNote(rows) {
  * @param {Summary[]} summaries
  */
 function describeRise(grid, summaries) {
-  // The first bucket is usually cut.
-  const rise = findRise(grid.rows.slice(1).map((row) => row?.count ?? 0));
+  // The first bucket with logs is usually cut.
+  const firstIndex = Math.max(...summaries.map((summary) => grid.findFirstLoggedIndex(summary))) + 1;
+  const rise = findRise(grid.rows.slice(firstIndex).map((row) => row?.count ?? 0));
   if (!rise) return undefined;
-  const index = rise.index + 1;
+  const index = firstIndex + rise.index;
   const isGapEnd = grid.isPartial(index - 1) && !grid.isPartial(Math.min(index + 1, grid.bucketCount - 1));
   if (isGapEnd) return undefined;
   const time = grid.getTime(index);

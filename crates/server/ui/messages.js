@@ -52,13 +52,15 @@ function listNewMessages(result, newSince, until) {
 
 /**
  * @param {Pattern} pattern
+ * @param {string} since Only the whole buckets after it are compared.
  * @returns {Message}
  */
-function markRise(pattern) {
+function markRise(pattern, since) {
   const { start, step_seconds, counts } = pattern.histogram;
-  const rise = findRise(counts);
+  const firstIndex = Math.max(0, Math.ceil((Date.parse(since) - Date.parse(start)) / (1000 * step_seconds)));
+  const rise = findRise(counts.slice(firstIndex));
   if (!rise) return { pattern };
-  const time = addMilliseconds(start, 1000 * step_seconds * rise.index);
+  const time = addMilliseconds(start, 1000 * step_seconds * (firstIndex + rise.index));
   return { pattern, mark: "rising", description: `Its rate rose at about ${formatTime(time)}` };
 }
 
@@ -76,7 +78,7 @@ function getRank({ pattern: { level }, mark }) {
  * Its rows count lines, so they open lines, also beside a pattern.
  * @param {ChartQueries} queries
  * @param {RowLinks} links
- * @param {TimeWindow} axis
+ * @param {TimeWindow} window From the time at which the logs start.
  */
 export async function showMessages(queries, links, { since, until }) {
   const isSearch = queries.command === "search";
@@ -124,7 +126,9 @@ export async function showMessages(queries, links, { since, until }) {
   await queries.showChart("patterns", title, loadMessages, ({ pattern: patterns = [] }, isLast) => {
     const newMessages = listNewMessages(added, newSince, until);
     const newTemplates = new Set(newMessages.map(({ pattern }) => pattern.template));
-    const others = patterns.filter(({ template }) => !newTemplates.has(template)).map(markRise);
+    const others = patterns
+      .filter(({ template }) => !newTemplates.has(template))
+      .map((pattern) => markRise(pattern, since));
     const messages = [...newMessages, ...others].sort((left, right) => getRank(left) - getRank(right));
     const rows = messages.slice(0, MAX_MESSAGE_COUNT).map((message) => createRow(message, isLast));
     return [...rows, problem && createNotice(problem)];

@@ -2,7 +2,7 @@
 
 import { createElement, createSvgElement } from "./dom.js";
 import { formatGroup, formatMilliseconds, formatNumber, formatShare, formatTime } from "./format.js";
-import { createBuckets, createEarlierNote } from "./histogram.js";
+import { createBuckets } from "./histogram.js";
 
 /** @import { TimeGrid } from "./histogram.js" */
 /** @import { Figures, Row } from "./records" */
@@ -112,10 +112,10 @@ export function createMetrics(rows, { by, share, value }, command, grid, zoom) {
         (name) => /** @type {Series} */ ({ name, rows, getValue: ({ value }) => value?.[name] }),
       );
   const valueTitle = `${by ? "p99" : "Percentiles"} of ${value}`;
+  const suffix = by ? " in the top groups" : "";
   const charts = [
-    share ? createChart(`Share of ${share}`, shares, formatShare, grid, zoom) : "",
-    value ? createChart(valueTitle, percentiles, getValueFormat(command), grid, zoom) : "",
+    share ? createChart(`Share of ${share}${suffix}`, shares, formatShare, grid, zoom) : "",
+    value ? createChart(valueTitle + suffix, percentiles, getValueFormat(command), grid, zoom) : "",
   ];
-  // Without groups, the histogram's note is the same.
-  return [createElement("div", "figures", ...charts), by ? createEarlierNote(rows) : ""];
+  return [createElement("div", "figures", ...charts)];
 }

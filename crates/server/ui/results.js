@@ -236,7 +236,7 @@ export class ResultPage {
     const buttons = [
       hasCharts &&
         (since !== "all" || until) &&
-        createChangeButton("Whole retention", { since: "all", until: "" }),
+        createChangeButton("Whole retention", { since: "all", until: "" }, "live"),
       this.#command === "traces" &&
         !value &&
         count.total > 0 &&

@@ -10,7 +10,7 @@ import { createLink, decodeParameters } from "./url.js";
 
 const NAMED_GROUP_COUNT = 5;
 /** The form's labels of the examples' parameters. @type {Record<string, string>} */
-const LABELS = { by: "by", share: "share of", offset: "earlier by" };
+const LABELS = { by: "by", share: "share of", offset: "earlier by", sort: "highest" };
 /** They name only levels and fields that every log format maps to. */
 const EXAMPLES = {
   "Errors of all services": { query: "level>=error" },
@@ -19,6 +19,7 @@ const EXAMPLES = {
     by: "service",
     share: "level>=error",
     offset: "1h",
+    sort: "share",
   },
   "Requests that had an error, each with its full path": { query: "{level>=error}" },
   "Requests that had an error after two warnings within two seconds": {

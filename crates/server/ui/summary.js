@@ -130,6 +130,19 @@ export function listLogStarts({ coverage }) {
 }
 
 /**
+ * The time within the window at which half of the searched nodes have started their first late log, if they do.
+ * @param {Summary} summary
+ * @returns {string | undefined}
+ */
+export function findMedianLogStart(summary) {
+  const nodes = summary.coverage.nodes.filter(({ status }) => ["complete", "partial"].includes(status));
+  const starts = nodes.map(
+    (node) => listLogStarts({ ...summary, coverage: { ...summary.coverage, nodes: [node] } })[0] ?? "",
+  );
+  return starts.sort()[Math.floor((starts.length - 1) / 2)] || undefined;
+}
+
+/**
  * The newest failure first, and retired nodes last.
  * @param {NodeCoverage[]} nodes
  */
