@@ -163,7 +163,7 @@ test("a group is excluded, and one without an exact query opens the nearest with
     await waitForCount("40 ");
   }
   await ui.openQuery("{(node:payment level:error) or (node:checkout route:/r0)}", { by: "node" });
-  await ui.page.locator("#groups .row", { hasText: "payment" }).click();
+  await ui.page.locator("#groups [role=button]", { hasText: "payment" }).click();
   await waitForCount("60 traces");
   await ui.waitForText("#hint", "The group payment had 40 traces");
 });
@@ -174,6 +174,8 @@ test("the list and its CSV have the chosen order", async () => {
   await ui.waitForText("#summary", "the slowest 100");
   await ui.waitForText("#timeline header", getTraceId(359));
   await ui.openQuery("level:error", { reverse: "true", by: "node" });
+  await ui.waitForText("#coverage", "COMPLETE");
+  await ui.waitForText("#groups .row[href]", "audit");
   assert.match(await ui.page.locator("#results .row").first().textContent(), /10:40:13.*payment/);
   const [name, rows] = await downloadTable('#actions :text("CSV")');
   assert.deepEqual([name, rows.length], ["insitu.csv", 122]);
@@ -252,7 +254,8 @@ test("charts and context name the node that they wait for, and wait for no exclu
   await ui.page.click("#results .row");
   await ui.page.click('#inspector :text("Context")');
   await ui.page.locator("#inspector pre.matched").waitFor();
-  assert.equal(await ui.page.locator("#histogram .notice, #inspector .notice").count(), 0);
+  await ui.page.locator("#histogram .notice").waitFor({ state: "detached" });
+  assert.equal(await ui.page.locator("#inspector .notice").count(), 0);
 });
 
 test("the fleet screen refreshes, and the graph and a CSV file name a missing node", async () => {

@@ -12,10 +12,13 @@ describe("a real stack", { skip: !existsSync(DIRECTORY) && "the samples are abse
   const ui = setUpUi(DIRECTORY, { since: "2027-01-08T11:42:00Z", until: "2027-01-08T11:50:00Z" });
 
   test("every example finds something", async () => {
-    const queries = await ui.page.locator("#examples a").allTextContents();
+    const queries = await ui.page
+      .locator("#examples a")
+      .evaluateAll((links) => links.map(({ search }) => search));
     assert.ok(queries.length > 0);
-    for (const query of queries) {
-      await ui.openQuery(query);
+    for (const search of queries) {
+      const { query, ...parameters } = Object.fromEntries(new URLSearchParams(search));
+      await ui.openQuery(query, parameters);
       await ui.waitForText("#summary", /^[1-9]/);
     }
   });
