@@ -39,6 +39,8 @@ const MAX_OWNER_TUPLES: u64 = 1_500_000;
 const MAX_SENDER_TUPLES: u64 = 3_000_000;
 /// The coordinator builds the filter, so it must receive the source steps' tuples.
 pub(super) const MAX_SOURCE_TUPLES: u64 = 250_000;
+/// The same for a node with over [`MAX_SENDER_TUPLES`], such as a week's, which would otherwise read them in several passes.
+const MAX_LONG_SOURCE_TUPLES: u64 = 1_000_000;
 /// Fewer tuples cross a network in less time than an extra call for the source's takes.
 const MIN_TUPLES_FOR_SOURCE_CALL: u64 = 40_000;
 /// The IDs that one owner links at a time.
@@ -269,11 +271,15 @@ fn is_filter_worthwhile(
     other_tuple_count: u64,
 ) -> bool {
     let filter_bytes = source.tuple_count as f64 * FILTER_BYTES_PER_ID;
+    let max_source_count = match other_tuple_count > MAX_SENDER_TUPLES {
+        true => MAX_LONG_SOURCE_TUPLES,
+        false => MAX_SOURCE_TUPLES,
+    };
     match overrides.semi_join {
         Some(kind) => kind != SemiJoin::Off && other_tuple_count > 0,
         None => {
             (source.is_inline || total_tuple_count > MIN_TUPLES_FOR_SOURCE_CALL)
-                && source.tuple_count <= MAX_SOURCE_TUPLES.min(total_tuple_count / 4)
+                && source.tuple_count <= max_source_count.min(total_tuple_count / 4)
                 && (other_tuple_count * ENCODED_TUPLE_BYTES) as f64
                     >= MIN_SAVING_FACTOR * filter_bytes
         }
@@ -436,5 +442,7 @@ mod tests {
         assert!(!is_worthwhile(5_000_000, 2_000, 100));
         assert!(!is_worthwhile(30_000, 2_000, 5_000));
         assert!(!is_worthwhile(10_000_000, 5_000_000, 5_000));
+        assert!(is_worthwhile(5_300_000, 800_000, 4_500_000));
+        assert!(!is_worthwhile(5_300_000, 800_000, 2_000_000));
     }
 }

@@ -283,7 +283,7 @@ impl<'a> Measurement<'a> {
         let (answer, elapsed) = case.run(&cluster.client)?;
         let reads = self.sample_reads(cluster)?.subtract(reads_before);
         println!(
-            "{} ({}, {:?}): {:.3} s, {:.3} s computed for the slow disk; CPU {:.2} s; peak memory {}\n  \
+            "{} ({}, {:?}): {:.3} s, {:.3} s computed for the slow disk; CPU {:.2} s; peak memory {}; {:.2}% of the logs read\n  \
              query: {reads}\n  start, {:.2} s: {start_reads}",
             case.name,
             answer.summary.count.total,
@@ -292,6 +292,7 @@ impl<'a> Measurement<'a> {
             elapsed.as_secs_f64().max(reads.compute_slow_disk_seconds()),
             (system::get_cpu_time(pid)? - cpu_time_before).as_secs_f64(),
             format_bytes(cluster.read_peak_memory(NODE_NAME)? as f64),
+            100.0 * answer.summary.stats.log_bytes_read as f64 / self.byte_count as f64,
             start_time.as_secs_f64()
         );
         Ok(answer)

@@ -14,8 +14,12 @@ use std::time::{Duration, Instant};
 
 /// Moves the window's bounds off the full hours.
 const WINDOW_INSET: Micros = 17 * MINUTE + 23 * SECOND;
-/// The only case that is not a command of [`Query`].
+/// Starts the names of the only cases that are not a command of [`Query`].
 const PATTERNS_NAME: &str = "patterns";
+/// A user with about 8,000 lines a day, and a number and a UUID that no line has.
+const CUSTOMER_ID: &str = "1000949";
+const ABSENT_NUMBER: &str = "9999999";
+const ABSENT_UUID: &str = "0b7e2c1a-55d1-4c0e-9f00-3a9c5d7e1b22";
 const TEMPLATE_LIMIT: usize = 100;
 /// An agent drops rare templates from a full table, so a count may be too low by one in this many of all events.
 const EVENTS_PER_COUNT_ERROR: u64 = 10_000;
@@ -105,6 +109,13 @@ pub fn list_cases(model: &Model, checkout_node: usize) -> Result<Vec<Case>> {
         ),
         (PATTERNS_NAME, search("*").with_limit(Some(TEMPLATE_LIMIT))),
         (
+            "patterns-of-errors",
+            search("level:error").with_limit(Some(TEMPLATE_LIMIT)),
+        ),
+        ("customer", search(CUSTOMER_ID)),
+        ("absent-number", search(ABSENT_NUMBER)),
+        ("absent-uuid", search(ABSENT_UUID)),
+        (
             "error-regex",
             search(r#"level:error ~"(?i)time[ds]? ?out|refus\w+""#),
         ),
@@ -116,7 +127,7 @@ impl Case {
     /// Returns the answer and the time that the command took.
     pub fn run(&self, client: &Client) -> Result<(Answer, Duration)> {
         let mut arguments = self.query.to_ndjson_arguments();
-        if self.name == PATTERNS_NAME {
+        if self.name.starts_with(PATTERNS_NAME) {
             arguments[0] = PATTERNS_NAME.into();
         }
         arguments.push("--timeout=1h".into());
@@ -134,9 +145,9 @@ impl Case {
 
     /// Fails unless each revision of `answer` is right, and the last covers the window.
     pub fn check_answer(&self, reference: &Reference, answer: &Answer) -> Result<()> {
-        match self.name {
-            PATTERNS_NAME => check_templates(&reference.count_templates(&self.query)?, answer),
-            _ => reference.check(&self.query, answer),
+        match self.name.starts_with(PATTERNS_NAME) {
+            true => check_templates(&reference.count_templates(&self.query)?, answer),
+            false => reference.check(&self.query, answer),
         }
     }
 }

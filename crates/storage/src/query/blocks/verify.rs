@@ -103,12 +103,14 @@ impl Verifier {
         if self.pending.is_empty() && view.task.prefiltered_count == 0 {
             return Ok(());
         }
-        // Prefiltered rows need their times only after a hit.
-        view.load_columns(if self.pending.is_empty() {
-            &[Column::Starts]
-        } else {
-            &[Column::Starts, Column::Times]
-        })?;
+        // Prefiltered rows need their times only after a hit, which a sector of an ID nearly always has.
+        view.load_columns(
+            if self.pending.is_empty() && view.task.sector_tables.is_none() {
+                &[Column::Starts]
+            } else {
+                &[Column::Starts, Column::Times]
+            },
+        )?;
         self.pending.sort_by_key(|pending| pending.candidate.row);
         let match_count = matches.len();
         let mut reads = VecDeque::from(self.list_reads(view)?);
