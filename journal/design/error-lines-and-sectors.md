@@ -66,3 +66,17 @@ The second is the one to build, if `patterns` without a filter matters more than
 
 **Hashed columns** take 0.3 to 0.4% for each field, for which the limit has no room. **A shared word directory** would save little: an ID takes at most one read for each of about 190 segments, and a phrase of two words four.
 **Tables that are read in place** would save the decoding of about 0.5 MB for each recent segment, and need fallible access to each shape throughout the planner.
+
+## Warm, on 8 idle cores
+
+Six hours of seed 9, without the result cache, in ms. The builds alternated, and the new one also has other changes of the same days.
+
+| Query | Before | After |
+| --- | --- | --- |
+| Flagship for the last hour, median of 41 | 35.1, 35.1, 33.3 | 34.1, 33.4, 29.8 |
+| Its CPU time | 65, 67, 64 | 69, 71, 64 |
+| Regex on errors | 277, 289, 274 | 95, 65, 68 |
+| Customer | 423, 397, 392 | 370, 316, 312 |
+| `patterns level:error` | 372, 388, 356 | 372, 378, 353 |
+
+The last takes 40% of its earlier CPU time and no less time, so a serial part bounds it, probably the merging of variants.
