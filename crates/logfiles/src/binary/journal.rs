@@ -71,7 +71,7 @@ fn read_journal(
         !is_stale
             && known.stamp.get_file_id() == stamp.get_file_id()
             && known.table.get_header().can_precede(&header)
-            && (!known.is_final || known.stamp.has_same_write(&stamp))
+            && (!known.is_final || known.is_settled && known.stamp.has_same_write(&stamp))
     });
     let table = match known {
         Some(known) if *known.table.get_header() != header => {
