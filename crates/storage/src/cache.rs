@@ -1,8 +1,10 @@
 //! What queries keep in memory for later queries. No cache changes an answer.
 
+pub mod boundary_keys;
 pub mod id_rows;
 pub mod scans;
 pub mod tails;
+pub mod time_checks;
 pub mod tuples;
 
 use insitu_memory::{Cache, MemoryPool};

@@ -1,12 +1,10 @@
 //! What scans have learned about content that the index does not cover. It lets later scans skip chunks by
 //! time and run in parallel. Only its `boundaries` outlast the process.
 
+use crate::cache::boundary_keys::BoundaryKeys;
+use crate::cache::time_checks::{Pass, WrongZone, YearCheck};
 use crate::content::{Content, EventStream, parse_events};
-use crate::snapshot::stream::assumed_years::YearCheck;
-use crate::snapshot::stream::boundaries::Boundaries;
-use crate::snapshot::stream::repeated_hour::Pass;
 use crate::snapshot::stream::split_line::{PossibleSplit, may_start_inside_line};
-use crate::snapshot::stream::zone_check::WrongZone;
 use foldhash::{HashMap, HashSet};
 use insitu_formats::{CONTEXT_BYTES, Format, Micros, ReadState, TimeSource};
 use insitu_index::SegmentSet;
@@ -143,14 +141,14 @@ fn read_format(
 #[derive(Default)]
 pub struct ScanCache {
     entries: Mutex<HashMap<u64, Box<Entry>>>,
-    pub boundaries: Boundaries,
+    pub boundaries: BoundaryKeys,
 }
 
 impl ScanCache {
     pub fn open(index_directory: Option<&Path>) -> ScanCache {
         ScanCache {
             entries: Mutex::default(),
-            boundaries: index_directory.map(Boundaries::open).unwrap_or_default(),
+            boundaries: index_directory.map(BoundaryKeys::open).unwrap_or_default(),
         }
     }
 

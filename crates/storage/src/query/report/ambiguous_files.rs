@@ -100,7 +100,8 @@ impl NodeSnapshot {
     ) {
         let needs_id = selection.ids.is_some();
         if (selection.steps.iter()).any(|&(filter, window)| {
-            window.overlaps(split.window) && split.affects_matches(file, filter, needs_id)
+            window.overlaps(split.window)
+                && split.affects_matches((&file.content, file.get_fields()), filter, needs_id)
         }) {
             self.add_ambiguous_gap(file, split.window, SPLIT_DETAIL);
         }

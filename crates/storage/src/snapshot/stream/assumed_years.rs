@@ -7,6 +7,7 @@
 
 use super::ambiguous_times::AmbiguousTimes;
 use crate::cache::scans::{HEAD_BYTES, ScanCache};
+use crate::cache::time_checks::YearCheck;
 use crate::content::{Content, parse_events};
 use insitu_formats::{MAX_DAYS_BACK, Micros, ReadState, TimeSource, YearStart};
 use insitu_index::SegmentSet;
@@ -40,15 +41,6 @@ const MAX_JITTER: Micros = 5 * MINUTE;
 
 const UNDECIDED_DETAIL: &str = "its timestamps have no year, and a jump back in them is either a stale clock or a pause of months, \
      which puts the lines before it in an earlier year; put the date of its first line in its name";
-
-/// The result of sampling a file at one modification time.
-#[derive(Clone, Copy)]
-pub struct YearCheck {
-    modified: Micros,
-    year_start: Option<YearStart>,
-    /// Contains both readings of the events whose year is undecided, and the offset before which those start.
-    ambiguous_events: Option<(Window, u64)>,
-}
 
 /// The times of some events without a year in file order, and the offsets of their lines.
 #[derive(Default)]

@@ -13,8 +13,10 @@ use insitu_logfiles::{Generation, ReadError};
 use insitu_model::store::Work;
 use insitu_query::time::Window;
 use insitu_streams::continuation::Boundary;
+use std::hash::Hash;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use xxhash_rust::xxh3::Xxh3;
 
 /// Two files without timestamps that start with this many equal bytes are from two runs.
 const RUN_START_LENGTH: usize = 4;
@@ -44,7 +46,7 @@ pub fn join_continuations(
             continue;
         }
         let mut is_decided =
-            !may_continue_frame(file) || scan_cache.boundaries.is_unrelated(owner, file);
+            !may_continue_frame(file) || is_known_unrelated(owner, file, scan_cache);
         if !is_decided && file.position.is_rotation() && should_defer(owner_index, owner) {
             deferred_indexes.push(owner_index);
         } else if !is_decided && file.position.has_predecessor() {
@@ -60,6 +62,23 @@ pub fn join_continuations(
         }
     }
     deferred_indexes
+}
+
+/// Identifies all that the join of two files depends on. `None` unless the index covers both.
+pub fn compute_boundary_key(older: &LogFile, newer: &LogFile) -> Option<u64> {
+    let mut hasher = Xxh3::new();
+    for file in [older, newer] {
+        let (generation, format) = (&file.content.generation, &file.content.format);
+        let content = (generation.id, generation.length, generation.get_end());
+        let times = (generation.modified, file.get_outline()?.window.since);
+        (content, times, format.get_digest()).hash(&mut hasher);
+    }
+    Some(hasher.digest())
+}
+
+/// Whether the indexer has found that `newer` does not continue the last frame of `older`.
+pub fn is_known_unrelated(older: &LogFile, newer: &LogFile, scan_cache: &ScanCache) -> bool {
+    compute_boundary_key(older, newer).is_some_and(|key| scan_cache.boundaries.has_key(key))
 }
 
 /// Whether the start of `file` may be the rest of another file's last frame.

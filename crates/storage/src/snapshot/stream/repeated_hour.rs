@@ -6,6 +6,7 @@
 
 use super::ambiguous_times::AmbiguousTimes;
 use crate::cache::scans::{HEAD_BYTES, ScanCache, read_head};
+use crate::cache::time_checks::Pass;
 use crate::content::{Content, parse_events};
 use insitu_formats::{Micros, ReadState, TimeSource};
 use insitu_index::SegmentSet;
@@ -18,14 +19,6 @@ use std::sync::Arc;
 
 const UNDECIDED_DETAIL: &str = "it starts in the hour that daylight saving repeats, and its lines fit either pass; \
      no setting decides that, so log the offset with each timestamp";
-
-/// The pass in which a file starts.
-#[derive(Clone, Copy)]
-pub enum Pass {
-    First,
-    Second,
-    Undecided,
-}
 
 /// Sets `starts_in_second_pass` or `ambiguous_times` of `content`, a file of `stream`, and reads `head` again if it moves.
 pub fn choose_pass(

@@ -3,9 +3,8 @@
 //! A crash leaves a line without its newline too, but the next file then starts with a whole record.
 
 use crate::content::{Content, parse_events};
-use crate::snapshot::log_file::LogFile;
 use insitu_formats::{Micros, TimeSource};
-use insitu_query::filter::Filter;
+use insitu_query::filter::{Filter, SourceFields};
 use insitu_query::time::Window;
 use serde::de::IgnoredAny;
 
@@ -51,14 +50,19 @@ impl PossibleSplit {
     }
 
     /// Whether both parts together match `filter` and neither does alone or, with evidence of a cut, any of them matches.
-    /// With `needs_id`, a part must also be in the same trace. `file` is the older file.
-    pub fn affects_matches(&self, file: &LogFile, filter: &Filter, needs_id: bool) -> bool {
+    /// With `needs_id`, a part must also be in the same trace. `content` and `fields` are of the older file.
+    pub fn affects_matches(
+        &self,
+        (content, fields): (&Content, &SourceFields),
+        filter: &Filter,
+        needs_id: bool,
+    ) -> bool {
         let list_matches = |bytes: &[u8]| {
-            let mut parser = file.content.create_parser(file.content.get_start().state);
+            let mut parser = content.create_parser(content.get_start().state);
             let mut ids = Vec::new();
             parse_events(&mut parser, bytes, 0, true, |located| {
                 let id = located.event.trace_id.filter(|_| needs_id);
-                if filter.matches(located.event, file.get_fields()) && id.is_some() == needs_id {
+                if filter.matches(located.event, fields) && id.is_some() == needs_id {
                     ids.push(id.map(<[u8]>::to_vec));
                 }
             });

@@ -2,6 +2,7 @@
 
 use super::ambiguous_times::AmbiguousTimes;
 use crate::cache::scans::ScanCache;
+use crate::cache::time_checks::WrongZone;
 use crate::content::Content;
 use crate::snapshot::log_file::{LogFile, Part};
 use insitu_formats::{Micros, ReadState, TimeSource, find_abbreviation_offset};
@@ -23,16 +24,6 @@ const MAX_BUFFERED_DELAY: Micros = 15 * MINUTE;
 const MAX_DIRECT_DELAY: Micros = 2 * SECOND;
 /// The largest difference between two zones.
 const MAX_OFFSET: Micros = 26 * HOUR;
-
-/// A last timestamp that is a zone's offset away from its time of writing.
-#[derive(Clone)]
-pub struct WrongZone {
-    detail: String,
-    /// Of all files of the stream. `None` if a copy of the file, or later output without a timestamp, explains it too.
-    times: Option<AmbiguousTimes>,
-    /// How much later the events are in the other zone.
-    shift: Micros,
-}
 
 /// The other reading of all times of `files`, which are one stream's, if there is evidence of another zone.
 pub fn find_ambiguous_zone(
