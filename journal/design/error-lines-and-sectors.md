@@ -79,4 +79,5 @@ Six hours of seed 9, without the result cache, in ms. The builds alternated, and
 | Customer | 423, 397, 392 | 370, 316, 312 |
 | `patterns level:error` | 372, 388, 356 | 372, 378, 353 |
 
-The last takes 40% of its earlier CPU time and no less time, so a serial part bounds it, probably the merging of variants.
+The last took 40% of its earlier CPU time and no less time. The guess was the merging of variants, but over half of the time was in the fetch of the examples: to locate a line, it decoded
+its segment's whole shape table, which the cache had evicted since the previous line. It now reads only the shapes' heads, as a lookup by ID does.

@@ -39,6 +39,28 @@ pub struct ShapeHead {
     pub min_length: u32,
 }
 
+/// A [`Shape`] or its [`ShapeHead`], either of which is enough to locate a row.
+pub trait HasShapeHead {
+    fn get_head(&self) -> ShapeHead;
+}
+
+impl HasShapeHead for ShapeHead {
+    #[inline(always)]
+    fn get_head(&self) -> ShapeHead {
+        *self
+    }
+}
+
+impl HasShapeHead for Shape {
+    #[inline(always)]
+    fn get_head(&self) -> ShapeHead {
+        ShapeHead {
+            attributes: self.attributes,
+            min_length: self.min_length,
+        }
+    }
+}
+
 /// Where a segment's shape table is.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct TableSections {
@@ -148,10 +170,7 @@ impl ShapeTable {
         };
         let mut bytes = postcard::to_vec(&preamble).map_err(std::io::Error::other)?;
         bytes.append(&mut columns);
-        let heads = Vec::from_iter(dictionary.shapes.iter().map(|shape| ShapeHead {
-            attributes: shape.attributes,
-            min_length: shape.min_length,
-        }));
+        let heads = Vec::from_iter(dictionary.shapes.iter().map(Shape::get_head));
         let sections = TableSections {
             columns: writer.write_section(&compress(bytes)?)?,
             heads: writer.write_value(&heads)?,

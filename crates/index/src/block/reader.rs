@@ -6,6 +6,7 @@ use super::rows::{Block, Column, Rows};
 use crate::codec::{Decoder, Result, ensure};
 use crate::dictionary::Shape;
 use crate::section::{Section, SectionReader};
+use crate::shape_table::{HasShapeHead, ShapeHead};
 use insitu_model::store::Work;
 use multiversion::multiversion;
 use std::ops::Range;
@@ -30,7 +31,19 @@ impl BlockReader {
         shapes: &[Shape],
         columns: &[Column],
     ) -> Result<()> {
-        self.decode_columns(reader, work, block, (shapes, shapes.len()), columns)
+        self.decode_columns(reader, work, block, (shapes, shapes, shapes.len()), columns)
+    }
+
+    /// Adds what [`Rows::get_locator`] needs of `block` to `rows`.
+    pub fn load_locations(
+        &mut self,
+        reader: &SectionReader,
+        work: &Work,
+        block: &Block,
+        heads: &[ShapeHead],
+    ) -> Result<()> {
+        let columns = [Column::Starts, Column::Times];
+        self.decode_columns(reader, work, block, (heads, &[], heads.len()), &columns)
     }
 
     /// Replaces `rows` with the shapes, times, traces and requests of `block`, which need only the `shape_count`.
@@ -43,7 +56,7 @@ impl BlockReader {
     ) -> Result<()> {
         self.rows.clear();
         let columns = [Column::Times, Column::Traces, Column::Requests];
-        self.decode_columns(reader, work, block, (&[], shape_count), &columns)
+        self.decode_columns::<Shape>(reader, work, block, (&[], &[], shape_count), &columns)
     }
 
     /// Adds the shapes and times of `block` to `rows`, unless it has them. They need only the `shape_count`.
@@ -54,16 +67,22 @@ impl BlockReader {
         block: &Block,
         shape_count: usize,
     ) -> Result<()> {
-        self.decode_columns(reader, work, block, (&[], shape_count), &[Column::Times])
+        self.decode_columns::<Shape>(
+            reader,
+            work,
+            block,
+            (&[], &[], shape_count),
+            &[Column::Times],
+        )
     }
 
-    /// Only starts and numbers use `shapes`.
-    fn decode_columns(
+    /// Only starts use `heads`, and only numbers use `shapes`.
+    fn decode_columns<H: HasShapeHead>(
         &mut self,
         reader: &SectionReader,
         work: &Work,
         block: &Block,
-        (shapes, shape_count): (&[Shape], usize),
+        (heads, shapes, shape_count): (&[H], &[Shape], usize),
         columns: &[Column],
     ) -> Result<()> {
         let is_needed = |column: &Column| {
@@ -87,7 +106,7 @@ impl BlockReader {
             let (decoder, rows) = (Decoder(&self.bytes[range.clone()]), &mut self.rows);
             match column {
                 Column::Shapes => decode_shapes(decoder, row_count, shape_count, rows)?,
-                Column::Starts => decode_starts(decoder, block, shapes, rows)?,
+                Column::Starts => decode_starts(decoder, block, heads, rows)?,
                 Column::Times => decode_times(decoder, row_count, rows)?,
                 Column::Traces => decode_ids(decoder, row_count, &mut rows.traces)?,
                 Column::Requests if range.is_empty() => {}
@@ -140,16 +159,16 @@ fn decode_shapes(
 
 /// The column has the first start, and then each length minus the minimum of the row's shape.
 #[multiversion(targets("x86_64+avx2"))]
-fn decode_starts(
+fn decode_starts<H: HasShapeHead>(
     mut decoder: Decoder<'_>,
     block: &Block,
-    shapes: &[Shape],
+    shapes: &[H],
     rows: &mut Rows,
 ) -> Result<()> {
     let mut start = decoder.read_varint()? & u64::from(u32::MAX);
     decoder.read_column(rows.shapes.len() - 1, &mut rows.starts, truncate_value)?;
     for (slot, &shape) in rows.starts.iter_mut().zip(&rows.shapes) {
-        let length = slot.wrapping_add(shapes[shape as usize].min_length);
+        let length = slot.wrapping_add(shapes[shape as usize].get_head().min_length);
         *slot = start as u32;
         start += u64::from(length);
     }

@@ -5,6 +5,7 @@ use crate::decimal::Decimal;
 use crate::dictionary::Shape;
 use crate::events::{FrameCursor, Locator, TimeRange};
 use crate::section::Section;
+use crate::shape_table::HasShapeHead;
 use insitu_formats::Micros;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -160,13 +161,16 @@ impl Rows {
     }
 
     #[inline]
-    pub fn get_locator(&self, row: usize, block: &Block, shapes: &[Shape]) -> Locator {
+    pub fn get_locator(&self, row: usize, block: &Block, shapes: &[impl HasShapeHead]) -> Locator {
         Locator {
             offset: block.start.offset + u64::from(self.starts[row]),
             frames: self.get_frames(row, block),
             excess_length: block.get_excess_length(self.starts[row]..self.get_end(row, block)),
             time: self.times[row],
-            resolution: shapes[self.shapes[row] as usize].attributes.resolution,
+            resolution: shapes[self.shapes[row] as usize]
+                .get_head()
+                .attributes
+                .resolution,
             columns: block.start.state.get_columns().cloned(),
         }
     }

@@ -5,16 +5,16 @@ use crate::query::scan::ScanTask;
 use crate::snapshot::log_file::{LogFile, Part};
 use foldhash::HashMap;
 use insitu_index::ExtentRef;
-use insitu_index::block::{Block, BlockReader, Column, Rows};
+use insitu_index::block::{Block, BlockReader, Rows};
 use insitu_index::events::Locator;
-use insitu_index::shape_table::ShapeTable;
+use insitu_index::shape_table::ShapeHead;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 /// The events of one unit.
 enum Events {
     Scanned(Vec<Locator>),
-    Indexed(Box<(Rows, Block, Arc<ShapeTable>)>),
+    Indexed(Box<(Rows, Block, Arc<Vec<ShapeHead>>)>),
 }
 
 impl Events {
@@ -36,11 +36,7 @@ impl Events {
         (self.count_before(range.start)..self.count_before(range.end)).map(
             move |index| match self {
                 Events::Scanned(locators) => locators[index].clone(),
-                Events::Indexed(indexed) => {
-                    indexed
-                        .0
-                        .get_locator(index, &indexed.1, &indexed.2.dictionary.shapes)
-                }
+                Events::Indexed(indexed) => indexed.0.get_locator(index, &indexed.1, &indexed.2),
             },
         )
     }
@@ -161,14 +157,13 @@ impl<'a> LocatorFinder<'a> {
         let (block, mut reader) = (&blocks[index], BlockReader::default());
         let result = shared
             .index
-            .load_shape_table(&extent.segment, work)
-            .and_then(|table| {
-                let (shapes, columns) = (&table.dictionary.shapes, [Column::Starts, Column::Times]);
-                reader.load_columns(&extent.segment.reader, work, block, shapes, &columns)?;
+            .load_shape_heads(&extent.segment, work)
+            .and_then(|heads| {
+                reader.load_locations(&extent.segment.reader, work, block, &heads)?;
                 Ok(Events::Indexed(Box::new((
                     reader.rows,
                     block.clone(),
-                    table,
+                    heads,
                 ))))
             });
         result.unwrap_or_else(|error| {
