@@ -5,6 +5,7 @@ use crate::support::*;
 use insitu_model::aggregate::{AggregateSpec, GroupBy};
 use insitu_model::store::LogStore;
 use insitu_query::filter::Filter;
+use insitu_query::syntax::parse_filter;
 use insitu_query::time::Window;
 use insitu_storage::{IndexConfig, StoreConfig, open_store};
 use rand::prelude::*;
@@ -12,6 +13,7 @@ use std::fs::{self, OpenOptions};
 use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
 use tempfile::TempDir;
 
 pub fn get_trace_id(line_number: u64) -> String {
@@ -393,6 +395,38 @@ fn a_long_file_is_indexed_from_its_end_and_scanned_in_pieces() {
         count_matches(&*node.open(), "charged or retrying"),
         (220_000, 0)
     );
+}
+
+#[test]
+fn outlines_of_the_short_archives_of_several_streams_end_as_one_full_segment() {
+    const HOUR_COUNT: u64 = 30;
+    const LINE_COUNT: u64 = 3_500;
+    let mut node = Node::new(0);
+    for (stream, hour) in (0..4).flat_map(|stream| (0..HOUR_COUNT).map(move |hour| (stream, hour)))
+    {
+        let first_line = hour * 360_000 + stream * LINE_COUNT;
+        let path = (node.logs).join(format!("app-{stream}.log.{}.gz", HOUR_COUNT - hour));
+        write_log(&path, &create_content(first_line..first_line + LINE_COUNT));
+        let modified = UNIX_EPOCH + Duration::from_secs(1_700_000_000 + (hour + 1) * 3_600);
+        fs::File::open(path)
+            .unwrap()
+            .set_modified(modified)
+            .unwrap();
+    }
+    // This rate makes slices short, and limits no build that a query waits for.
+    node.index.backfill_bytes_per_second = Some(1);
+    let store = open_store(create_config(&node.logs, Some(node.index.clone()))).unwrap();
+    let filter = parse_filter("service:other").unwrap();
+    (store.open_snapshot(Arc::default())).wait_for_index(Window::ALL, &[&filter], i64::MIN);
+    drop(store);
+    assert!(list_segments(&node.index.directory).len() > 16);
+    node.index.backfill_bytes_per_second = None;
+    let store = node.open();
+    assert_eq!(
+        count_matches(&*store, "retrying"),
+        (4 * HOUR_COUNT * LINE_COUNT / 50, 0)
+    );
+    assert_eq!(list_segments(&node.index.directory).len(), 1);
 }
 
 #[test]
