@@ -365,7 +365,15 @@ impl<'a> Pass<'a> {
         let is_context = |record: &&Record| matches!(record, Record::Line(line) if line.is_context);
         self.summary.returned_count +=
             records.iter().filter(|record| !is_context(record)).count() as u64;
-        self.context.send(ToClient::Records(records)).await;
+        let mut send = std::pin::pin!(self.context.send(ToClient::Records(records)));
+        // A call advances only while its updates are received.
+        loop {
+            tokio::select! {
+                biased;
+                _ = self.calls.receive_update(), if self.calls.has_early_calls => {}
+                () = &mut send => break,
+            }
+        }
     }
 
     /// Like [`Pass::emit`], for traces whose records the client builds from `frames`.

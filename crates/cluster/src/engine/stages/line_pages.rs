@@ -80,7 +80,7 @@ impl<'a> LinePager<'a> {
                     }
                 }
             }
-            keys = &keys[self.emit_page(pass, page).await..];
+            keys = &keys[self.emit_page(pass, page, &keys[page.len()..]).await..];
             if reservation.is_some() {
                 pass.context.flush().await;
             }
@@ -132,8 +132,32 @@ impl<'a> LinePager<'a> {
         &keys[..candidates.take_while(is_within_budget).count().max(1)]
     }
 
+    /// Lets the nodes read the first page of `keys` while the client receives the `unsent_count` lines before it.
+    fn prefetch_page(&self, pass: &mut Pass<'_>, keys: &[CompactKey], unsent_count: usize) {
+        if self.merger.context > 0 || keys.is_empty() || pass.calls.keeps_blocks {
+            return;
+        }
+        let page = self.choose_page(pass, keys);
+        // The limit would otherwise shorten the page.
+        if self.get_remaining_count(pass) >= (unsent_count + page.len()) as u64
+            && u64::from(page[0].text_bytes) <= MAX_PAGE_BYTES
+        {
+            let operator = ReadLines {
+                context: 0,
+                is_context: false,
+            };
+            pass.start_early(&operator, Vec::from_iter(group_keys(pass, page)));
+        }
+    }
+
     /// Returns the number of leading keys of `page` that are done. That is 0 if deferred lines have filled the page.
-    async fn emit_page(&mut self, pass: &mut Pass<'_>, mut page: &[CompactKey]) -> usize {
+    /// `later_keys` follow `page`.
+    async fn emit_page(
+        &mut self,
+        pass: &mut Pass<'_>,
+        mut page: &[CompactKey],
+        later_keys: &[CompactKey],
+    ) -> usize {
         if pass.request.options.is_reversed && self.merger.context == 0 {
             let keys = Vec::from_iter(page.iter().rev().copied());
             let mut lines = read_all_lines(pass, keys, false).await;
@@ -158,6 +182,8 @@ impl<'a> LinePager<'a> {
             if key_count < page.len() {
                 page = &page[..key_count];
                 min_key = page[key_count - 1];
+            } else {
+                self.prefetch_page(pass, later_keys, key_count);
             }
             lines.extend(self.merger.select_new_lines(read_lines, page));
         }
@@ -216,6 +242,12 @@ async fn read_page(
 }
 
 async fn gather_lines(pass: &mut Pass<'_>, operator: ReadLines, keys: &[CompactKey]) -> Lines {
+    let reply = pass.gather(operator, group_keys(pass, keys)).await;
+    pass.calls.end_early_calls();
+    reply.output
+}
+
+fn group_keys(pass: &Pass<'_>, keys: &[CompactKey]) -> BTreeMap<NodeIndex, LineKeys> {
     // Without context, the page's size is known, and the allowance only covers long paths.
     let allowance_per_key = match keys.len() {
         1 => CONTEXT_BYTES_PER_PAGE,
@@ -227,7 +259,7 @@ async fn gather_lines(pass: &mut Pass<'_>, operator: ReadLines, keys: &[CompactK
         argument.keys.push(*key);
         argument.max_bytes += u64::from(key.text_bytes) + allowance_per_key;
     }
-    pass.gather(operator, arguments).await.output
+    arguments
 }
 
 /// The lines of `keys`, which are in descending order, without their context. It takes as many rounds as they need.
