@@ -39,3 +39,22 @@ Overlap saves no CPU time, and at 120 queries a second the check alone would nee
 The wait is at most 63 ms, and the rounds hide it. Each query still accepts only reads that began after its listing.
 
 The check's reads also stay in the page cache now. With `RWF_DONTCACHE`, pages that the host had evicted were read from the disk again by every query.
+
+## Results
+
+66 local agents, of which one payment host had a core with four busy loops and a live file of 39 to 49 MB. The same build ran with and without revisions in turn, 20 queries each, and the file grew by 2 MB between the runs.
+
+| p50, ms | Check first | Check beside the rounds |
+| --- | --- | --- |
+| Count round | 34, 42, 48 | 15, 13, 15 |
+| Fetch rounds | 20, 18, 19 | 23, 38, 40 |
+| Useful answer | 69, 72, 81 | 51, 65, 73 |
+
+The gain is the time for which the host would have waited for other nodes. That is short on loopback, and was not measured between machines, where the rounds after the count take 120 to 250 ms.
+At 40 queries a second, the check of 50 MB took 5.5 ms of CPU per query, which is the rate's limit. That is 22% of a core, and exhausts a node's budget at the normal priority, so its queries are demoted.
+Half the rate would avoid that here, for twice the wait. It was not tried.
+
+## Wrong guess
+
+I took "a segment of the snapshot is marked as damaged" for the check's result, as the earlier code did. If a merge replaces the segments first, only the merged one is marked, and the check passed.
+An independent test by a model found that. Deferring had widened the race from the read itself to the whole first round.
