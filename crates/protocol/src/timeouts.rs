@@ -85,8 +85,8 @@ pub const EARLY_REVISION_PERIOD: Duration = from_millis(700);
 pub const URGENT_PERIOD: Duration = from_millis(1_500);
 /// A node that answers after this silence is not needed for a useful answer.
 pub const RECOVERY_SILENCE: Duration = from_millis(650);
-/// The passes that add such a node are spread over at most this time, unless they are final.
-pub const MAX_RECOVERY_SPREAD: Duration = Duration::from_secs(4);
+/// The passes that add such a node or a slow one are spread over at most this time.
+pub const MAX_RECOVERY_SPREAD: Duration = Duration::from_secs(8);
 /// The longest time between a late reply and the revision that includes it.
 pub const MAX_REVISION_DELAY: Duration = Duration::from_secs(10);
 /// After the deadline or an interrupt, each remaining round gets this long.

@@ -18,8 +18,10 @@ const MAX_IMMEDIATE_REVISIONS: u32 = 4;
 const NODES_PER_WORKING_NODE: usize = 10;
 /// From this many revisions on, a pass that starts with no pending node is final.
 const MAX_CUT_REVISIONS: u32 = 8;
-/// The passes for a recovered node are spread over their query's age divided by this.
+/// The passes for a sick node are spread over at most their query's age divided by this.
 const RECOVERY_SPREAD_DIVISOR: u32 = 4;
+/// The time between two such passes, on average.
+const SPREAD_PER_QUERY: Duration = Duration::from_millis(100);
 
 /// How long the rounds of one pass wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,8 +86,8 @@ pub(super) struct LastRevision {
     pub was_mostly_empty: bool,
     /// It covers only the newest range, although nodes have finished more.
     pub is_narrowed: bool,
-    /// The query's age when one of its pending nodes had recovered and finished.
-    pub recovery_time: Option<Duration>,
+    /// The query's age at which its pass may start for the first sick node that has finished.
+    pub spread_end: Option<Duration>,
     /// From 0 to 1, and different for each query.
     pub spread_share: f64,
 }
@@ -104,7 +106,12 @@ impl LateNodes {
     /// The age of the query at which the next pass starts, as of `elapsed`. `None` while a pass would show nothing new.
     ///
     /// The delays grow geometrically, so that revisions are few however many nodes are late.
-    pub fn plan_next_pass(self, last: &mut LastRevision, elapsed: Duration) -> Option<Duration> {
+    pub fn plan_next_pass(
+        self,
+        last: &mut LastRevision,
+        elapsed: Duration,
+        count_waiting_queries: impl FnOnce() -> usize,
+    ) -> Option<Duration> {
         let is_immediate = (last.substantial_count < MAX_IMMEDIATE_REVISIONS
             || (self.is_urgent && self.working_count == 0))
             && self.working_count <= last.node_count / NODES_PER_WORKING_NODE;
@@ -117,13 +124,17 @@ impl LateNodes {
             _ => 4.0,
         };
         let time = (last.time.mul_f64(factor)).min(last.time + MAX_REVISION_DELAY);
-        if self.finished_health != Some(Health::Recovered) || !self.has_pending_node {
+        if !matches!(self.finished_health, Some(Health::Recovered | Health::Slow)) {
             return Some(time);
         }
-        // All queries that have waited for the node get its reply at about the same time.
-        let recovery_time = *last.recovery_time.get_or_insert(elapsed);
-        let spread = (recovery_time / RECOVERY_SPREAD_DIVISOR).min(MAX_RECOVERY_SPREAD);
-        Some(time.max(recovery_time + spread.mul_f64(last.spread_share)))
+        // All queries that have waited for the node get its reply at about the same time, and their passes together
+        // would delay new queries for seconds.
+        let spread_end = last.spread_end.get_or_insert_with(|| {
+            let other_count = count_waiting_queries().saturating_sub(1) as u32;
+            let spread = (elapsed / RECOVERY_SPREAD_DIVISOR).min(SPREAD_PER_QUERY * other_count);
+            elapsed + spread.min(MAX_RECOVERY_SPREAD).mul_f64(last.spread_share)
+        });
+        Some(time.max(*spread_end))
     }
 
     /// The rule of a pass that starts when its query is `elapsed` old. A healthy node that was late must not wait for the
@@ -231,10 +242,10 @@ mod tests {
             node_count: 100,
             was_mostly_empty: false,
             is_narrowed: false,
-            recovery_time: None,
+            spread_end: None,
             spread_share,
         };
-        let time = late_nodes.plan_next_pass(&mut last, elapsed);
+        let time = late_nodes.plan_next_pass(&mut last, elapsed, || 100);
         (time, late_nodes.choose_rule(elapsed, 1))
     }
 

@@ -113,7 +113,7 @@ async fn run_passes(context: &Context<'_>, calls: &mut Calls) {
             node_count: plan.scopes.len(),
             was_mostly_empty,
             is_narrowed,
-            recovery_time: None,
+            spread_end: None,
             spread_share: context.session.query.id as f64 / u64::MAX as f64,
         };
         rule = wait_for_next_pass(context, calls, last).await;
@@ -196,7 +196,9 @@ async fn wait_for_next_pass(
                 (Some(time), rule)
             }
             false => (
-                late_nodes.plan_next_pass(&mut last, elapsed),
+                late_nodes.plan_next_pass(&mut last, elapsed, || {
+                    context.session.sessions.count_waiting_queries()
+                }),
                 late_nodes.choose_rule(elapsed, last.number),
             ),
         };

@@ -45,6 +45,7 @@ struct RunningCall {
     frames: Vec<Frame>,
     has_early_frames: bool,
     has_reported_slowness: bool,
+    is_urgent: bool,
     /// See [`crate::resources::Resources::slow_calls`].
     is_slowness_expected: bool,
     /// The operator's tag, until the call has given its sample of slowness.
@@ -148,6 +149,7 @@ fn start_call(
         frames: Vec::new(),
         has_early_frames,
         has_reported_slowness: false,
+        is_urgent: urgency == Some(Urgency::Urgent),
         is_slowness_expected: unsampled_tag
             .is_some_and(|tag| resources.slow_calls.is_slowness_expected(tag)),
         unsampled_tag,
@@ -227,9 +229,11 @@ impl RunningCall {
         {
             Some("other calls")
         } else {
-            // At the low priority, a saturated host gives a query a fiftieth of a core.
-            (work.get_priority() == Priority::Low && resources.peers.is_own_host_saturated())
-                .then_some("budget")
+            // At the low priority, a saturated host gives a query a fiftieth of a core. A short call still ends sooner
+            // than another pass would.
+            let is_starved =
+                work.get_priority() == Priority::Low && (work.is_long() || !self.is_urgent);
+            (is_starved && resources.peers.is_own_host_saturated()).then_some("budget")
         }
     }
 

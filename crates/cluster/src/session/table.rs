@@ -10,7 +10,7 @@ use crate::resources::overload::{Backlog, Overload, THROTTLE_DURATION};
 use crate::resources::used_queries::UsedQueries;
 use insitu_model::coverage::GapReason;
 use insitu_model::store::Work;
-use insitu_protocol::timeouts::SLOW_DISK_WAIT;
+use insitu_protocol::timeouts::{SLOW_DISK_WAIT, URGENT_PERIOD};
 use insitu_protocol::{NodeIndex, Urgency};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -214,8 +214,18 @@ impl Sessions {
     /// Whether enough queries count as load that a further one should stop counting as soon as it can.
     pub fn is_busy(&self) -> bool {
         let table = self.table.lock();
-        let is_load = |entry: &&Entry| entry.urgency == Some(Urgency::Urgent) && entry.is_active();
+        let is_load = |entry: &&Entry| {
+            entry.urgency == Some(Urgency::Urgent) && entry.is_active() && !entry.work.is_long()
+        };
         table.entries.values().filter(is_load).count() > self.get_max_user_load()
+    }
+
+    /// The queries of the fleet that have run for over [`URGENT_PERIOD`], without the long scans.
+    pub fn count_waiting_queries(&self) -> usize {
+        let table = self.table.lock();
+        let is_waiting =
+            |entry: &&Entry| entry.start_time.elapsed() > URGENT_PERIOD && !entry.work.is_long();
+        table.entries.values().filter(is_waiting).count()
     }
 
     /// What a new query of `user` finds on this node, whose process has used `cpu_time`.

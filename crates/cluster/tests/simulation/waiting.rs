@@ -7,7 +7,7 @@ use futures::future::{join, join_all};
 use insitu_model::record::Status;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// With coordinator 0, this node is behind a relay.
 const FAR_NODE: usize = 30;
@@ -95,4 +95,30 @@ fn queries_queue_for_a_slow_disk_without_threads_and_stall_if_it_hangs() {
             }
         });
     }
+}
+
+#[test]
+fn final_passes_of_many_waiting_queries_are_spread() {
+    simulate(async {
+        let fleet = &Fleet::start(1, 8, 20).await;
+        let request = &with_revisions(build_search_request("error", Some(5)));
+        let started = Instant::now();
+        let queries = join_all((0..40).map(async |index| {
+            let delay = Duration::from_millis(100 * index);
+            sleep(delay).await;
+            fleet.slow_down_disk(7, Duration::from_secs(20) - delay);
+            let client = fleet.create_client(&format!("user-{index}"), [0]);
+            read_revisions(fleet, request, client.run(request.clone())).await;
+            started.elapsed().as_millis() / 500
+        }));
+        let recover = async {
+            sleep(Duration::from_secs(10)).await;
+            fleet.slow_down_disk(7, Duration::from_millis(2));
+        };
+        let (intervals, ()) = join(queries, recover).await;
+        for interval in &intervals {
+            let count = intervals.iter().filter(|&other| other == interval).count();
+            assert!(count <= 12 && *interval < 49, "{intervals:?}");
+        }
+    });
 }
