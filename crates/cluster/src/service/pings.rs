@@ -8,6 +8,7 @@ use futures::FutureExt;
 use futures::future::{join, join_all, join3};
 use insitu_model::coverage::GapReason;
 use insitu_protocol::runtime::{JobKind, run_blocking, run_until, run_with};
+use insitu_protocol::timeouts::SLOW_LINK_DELAY;
 use insitu_protocol::watch::Ticker;
 use insitu_protocol::{Hello, LEASE_LEVEL, NodeIndex, Ping, Pong, Wire};
 use insitu_query::Micros;
@@ -257,6 +258,7 @@ async fn ping_peer(resources: Arc<Resources>, peer: NodeIndex, wakeup: Arc<Notif
         let started = Instant::now();
         let inventory = resources.verifier.get_inventory();
         let had_channel = channel.is_some();
+        let earlier_round_trip = resources.peers.get_round_trip(peer);
         let exchange = timeout(CHANNEL_TIMEOUT, ping_node(&resources, peer, &mut channel));
         let result = run_with(exchange, suspect_after_timeout(&resources, peer, &wakeup)).await;
         if !resources.peers.is_current(peer, &wakeup) {
@@ -308,7 +310,11 @@ async fn ping_peer(resources: Arc<Resources>, peer: NodeIndex, wakeup: Arc<Notif
             continue;
         }
         // The next ping narrows the wide interval of offsets that a slow one leaves.
-        if started.elapsed() >= FIRST_PING_PERIOD {
+        // It also clears a link that has only seemed slow, while either host was busy.
+        let round_trip = resources.peers.get_round_trip(peer);
+        let has_slowed =
+            round_trip >= SLOW_LINK_DELAY.max(earlier_round_trip + SLOW_LINK_DELAY / 4);
+        if started.elapsed() >= FIRST_PING_PERIOD || has_slowed {
             period = FIRST_PING_PERIOD;
         }
         let jitter = period.mul_f64((resources.runtime.get_random() % 256) as f64 / 1024.0);

@@ -116,3 +116,19 @@ fn print_useful_answer_times() {
     let [p50, p90, p99] = [49, 89, 98].map(|index| answers[index].0);
     println!("p50 {p50:?}, p90 {p90:?}, p99 {p99:?}; up to revision {max_revision:?}");
 }
+
+#[test]
+fn link_that_was_slow_for_a_moment_is_soon_awaited_again() {
+    simulate(async {
+        let fleet = Fleet::start(1, 8, 50).await;
+        let request = with_revisions(build_traces_request(FLAGSHIP));
+        sleep(Duration::from_secs(30)).await;
+        (fleet.switch.state.lock().lossy_links).insert(5, Duration::from_millis(70));
+        run_with_revisions(&fleet, 0, &request).await;
+        sleep(Duration::from_millis(400)).await;
+        fleet.switch.state.lock().lossy_links.clear();
+        sleep(Duration::from_secs(2)).await;
+        fleet.slow_down_scans(5, Duration::from_millis(40));
+        assert_eq!(run_with_revisions(&fleet, 0, &request).await.len(), 1);
+    });
+}
