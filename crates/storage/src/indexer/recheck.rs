@@ -15,6 +15,7 @@ use crate::snapshot::layout::Layout;
 use foldhash::HashMap;
 use insitu_formats::Micros;
 use insitu_index::codec::IndexError;
+use insitu_index::segment::Segment;
 use insitu_index::{ExtentRef, Index, SegmentSet};
 use insitu_logfiles::{Generation, ReadError};
 use insitu_model::store::Work;
@@ -23,8 +24,8 @@ use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 /// The refill rate of each budget. Both together take about 0.1% of a core.
@@ -82,6 +83,8 @@ struct FileState {
 /// An indexed range, with the CRC-32 that it had then.
 struct IndexedRange {
     segment_id: u64,
+    /// Once a merge has replaced it, only open snapshots keep it.
+    segment: Weak<Segment>,
     range: Range<u64>,
     checksum: u32,
 }
@@ -109,6 +112,7 @@ impl Recheck {
             })
             .map(|extent| IndexedRange {
                 segment_id: extent.segment.id,
+                segment: Arc::downgrade(&extent.segment),
                 range: extent.chunk.start.offset..extent.chunk.end.offset,
                 checksum: extent.checksum,
             });
@@ -181,8 +185,11 @@ impl Recheck {
         generation.read_content_checksum() == Some(hasher.finalize())
     }
 
-    /// Discards the segment of `indexed`, or if that was merged meanwhile, those that now cover its end.
+    /// Discards the segment of `indexed`, and if that was merged meanwhile, those that now cover its end.
     fn discard_segments(&self, segments: &SegmentSet, indexed: &IndexedRange) {
+        if let Some(segment) = indexed.segment.upgrade() {
+            segment.mark_damaged(&IndexError::Stale);
+        }
         let is_merged = segments
             .segments
             .iter()

@@ -351,6 +351,38 @@ fn deferred_check_fails_only_after_an_edit() {
 }
 
 #[test]
+fn deferred_check_finds_an_edit_in_segments_that_were_merged_meanwhile() {
+    const BATCH_LINE_COUNT: u64 = 30_000;
+    let node = Node::new(BATCH_LINE_COUNT);
+    let store = node.open();
+    let path = node.logs.join("app.log");
+    let mut file = File::options().append(true).open(&path).unwrap();
+    let mut line_count = BATCH_LINE_COUNT;
+    let mut append_lines = |count| {
+        line_count += count;
+        (file.write_all(&create_content(line_count - count..line_count))).unwrap();
+    };
+    let mut check = None;
+    // The indexer's own comparison of the file leaves no check.
+    wait_until(|| {
+        append_lines(1);
+        check = store.open_unchecked_snapshot(Arc::default()).1;
+        check.is_some()
+    });
+    let segments = list_segments(&node.index.directory);
+    wait_until(|| {
+        append_lines(BATCH_LINE_COUNT);
+        wait_until_indexed(&*store);
+        segments.iter().all(|path| !path.exists())
+    });
+    let content = create_content(0..BATCH_LINE_COUNT / 2);
+    let offset = memchr::memmem::rfind(&content, b"retrying").unwrap();
+    let file = File::options().write(true).open(&path).unwrap();
+    file.write_all_at(b"REDACTED", offset as u64).unwrap();
+    assert!(!check.unwrap()());
+}
+
+#[test]
 fn edit_in_the_unindexed_tail_is_seen_by_the_next_query() {
     let node = Node::new(1_000);
     let store = open_without_rechecks(&node);
