@@ -31,6 +31,8 @@ mod work;
 pub use budget::demote_long_work;
 pub use host_load::{read_host_load, read_process_cpu_time};
 pub use os_thread::{ThreadTimes, ThreadWatch, read_thread_times, set_kernel_slice};
-pub use runner::{PinGuard, WaitGuard, get_current_work, pin_thread, start_wait};
+pub use runner::{
+    PinGuard, WaitGuard, get_current_work, get_thread_disk_wait, pin_thread, start_wait,
+};
 pub use scheduler::Scheduler;
 pub use work::{Priority, Work};

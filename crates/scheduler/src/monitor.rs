@@ -131,7 +131,7 @@ fn sample_runners(queue: &Mutex<Queue>, runners: &[(Arc<Runner>, Status)]) {
             false => runner.worker.sample_state(),
         };
         if state == ThreadState::WaitingForDisk {
-            runner.work.add_disk_wait(SAMPLE_INTERVAL);
+            runner.add_disk_wait(SAMPLE_INTERVAL);
         }
         if state == ThreadState::Running && !runner.is_waiting() {
             runner.work.progress.fetch_add(1, Relaxed);

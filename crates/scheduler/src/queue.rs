@@ -118,7 +118,7 @@ impl Queue {
         for entry in
             entries.filter(|entry| matches!(entry.status, Status::Blocked | Status::Queued))
         {
-            entry.runner.work.add_disk_wait(duration);
+            entry.runner.add_disk_wait(duration);
         }
     }
 

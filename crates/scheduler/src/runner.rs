@@ -9,7 +9,7 @@ use std::cell::RefCell;
 use std::marker::PhantomData;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 /// Passing a slot on takes about 10 µs.
@@ -25,6 +25,7 @@ pub(crate) struct Runner {
     pub keeps_nice: AtomicBool,
     wait_count: AtomicUsize,
     pin_count: AtomicUsize,
+    disk_wait_nanos: AtomicU64,
 }
 
 /// The runner of the current thread.
@@ -54,6 +55,7 @@ impl Runner {
             keeps_nice: AtomicBool::new(false),
             wait_count: AtomicUsize::new(0),
             pin_count: AtomicUsize::new(0),
+            disk_wait_nanos: AtomicU64::new(0),
         })
     }
 
@@ -83,6 +85,12 @@ impl Runner {
                 context.leave_monitor();
             }
         }));
+    }
+
+    /// Adds `duration` to the disk wait of the runner and of its work.
+    pub fn add_disk_wait(&self, duration: Duration) {
+        (self.disk_wait_nanos).fetch_add(duration.as_nanos() as u64, Relaxed);
+        self.work.add_disk_wait(duration);
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -142,6 +150,12 @@ pub(crate) fn end_expired_slice() {
 /// The work of the job that the calling thread runs.
 pub fn get_current_work() -> Option<Arc<Work>> {
     access_context(|context| context.runner.work.clone())
+}
+
+/// The calling thread's part of [`Work::get_disk_wait`] in its current job. Zero outside a job.
+pub fn get_thread_disk_wait() -> Duration {
+    let nanos = access_context(|context| context.runner.disk_wait_nanos.load(Relaxed));
+    Duration::from_nanos(nanos.unwrap_or(0))
 }
 
 /// See [`start_wait`].

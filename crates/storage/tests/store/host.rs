@@ -383,6 +383,31 @@ fn deferred_check_finds_an_edit_in_segments_that_were_merged_meanwhile() {
 }
 
 #[test]
+fn deferred_check_is_not_paused_by_the_other_reads_of_its_query() {
+    let node = Node::new(60_000);
+    let store = open_without_rechecks(&node);
+    let run_check_beside_slow_reads = || {
+        let work = Arc::new(Work::default());
+        let (_snapshot, check) = store.open_unchecked_snapshot(work.clone());
+        let check = check.expect("the checks are not paused");
+        let thread = std::thread::spawn(move || check());
+        while !thread.is_finished() {
+            work.add_disk_wait(Duration::from_millis(10));
+        }
+        thread.join().unwrap()
+    };
+    let path = node.logs.join("app.log");
+    let mut file = File::options().append(true).open(&path).unwrap();
+    // The threads need not overlap in each iteration.
+    for _ in 0..20 {
+        file.write_all(&create_content(1..2)).unwrap();
+        assert!(run_check_beside_slow_reads());
+    }
+    redact_and_append(&path);
+    assert!(!run_check_beside_slow_reads());
+}
+
+#[test]
 fn edit_in_the_unindexed_tail_is_seen_by_the_next_query() {
     let node = Node::new(1_000);
     let store = open_without_rechecks(&node);

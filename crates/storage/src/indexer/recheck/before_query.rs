@@ -12,7 +12,7 @@ use insitu_index::codec::IndexError;
 use insitu_index::{ExtentRef, Index, SegmentSet};
 use insitu_logfiles::{Generation, ReadError};
 use insitu_model::store::Work;
-use insitu_scheduler::{Priority, start_wait};
+use insitu_scheduler::{Priority, get_thread_disk_wait, start_wait};
 use parking_lot::Mutex;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
@@ -145,11 +145,12 @@ impl CheckedFiles {
     ) -> bool {
         let start = (self.0.lock().pacer).plan_scan(check.get_length(), Instant::now());
         wait_until(start, work);
-        let earlier_disk_wait = work.get_disk_wait();
+        // That of `work` has the query's other reads too, which go on beside a deferred check.
+        let own_disk_wait = Mutex::new(Duration::ZERO);
         for file in &check.files {
-            let times = (check.arrival_time, earlier_disk_wait + MAX_STEP_DISK_WAIT);
+            let times = (check.arrival_time, &own_disk_wait);
             self.recheck_plain_file(file, (index, pool), times, work);
-            let disk_wait = work.get_disk_wait() - earlier_disk_wait;
+            let disk_wait = *own_disk_wait.lock();
             if disk_wait >= MAX_STEP_DISK_WAIT {
                 let pause = MAX_DISK_PAUSE.min(disk_wait * DISK_PAUSE_FACTOR);
                 self.0.lock().resume_time = Some(Instant::now() + pause);
@@ -159,12 +160,13 @@ impl CheckedFiles {
         check.files.iter().all(has_valid_segments)
     }
 
-    /// A read error leaves `file` unchecked. It becomes a gap if the query reads the file.
+    /// A read error leaves `file` unchecked. It becomes a gap if the query reads the file. The reads add to
+    /// `disk_wait`, and stop once that is [`MAX_STEP_DISK_WAIT`].
     fn recheck_plain_file(
         &self,
         file: &LogFile,
         (index, pool): (&Index, &Pool),
-        (arrival_time, max_disk_wait): (Instant, Duration),
+        (arrival_time, disk_wait): (Instant, &Mutex<Duration>),
         work: &Arc<Work>,
     ) {
         let generation = &file.content.generation;
@@ -183,10 +185,16 @@ impl CheckedFiles {
                 }
                 Ok::<_, ReadError>(hasher.finalize())
             };
-            while work.get_disk_wait() < max_disk_wait
+            while *disk_wait.lock() < MAX_STEP_DISK_WAIT
                 && !work.is_cancelled.load(Ordering::Relaxed)
-                && scan.read_next_piece(&mut compute_checksum) == Ok(true)
-            {}
+            {
+                let earlier_wait = get_thread_disk_wait();
+                let result = scan.read_next_piece(&mut compute_checksum);
+                *disk_wait.lock() += get_thread_disk_wait() - earlier_wait;
+                if result != Ok(true) {
+                    break;
+                }
+            }
             ControlFlow::Break(())
         };
         let piece_count = get_indexed_length(file).div_ceil(PIECE_BYTES);
