@@ -80,4 +80,4 @@ Six hours of seed 9, without the result cache, in ms. The builds alternated, and
 | `patterns level:error` | 372, 388, 356 | 372, 378, 353 |
 
 The last took 40% of its earlier CPU time and no less time. The guess was the merging of variants, but over half of the time was in the fetch of the examples: to locate a line, it decoded
-its segment's whole shape table, which the cache had evicted since the previous line. It now reads only the shapes' heads, as a lookup by ID does.
+its segment's whole shape table, which the cache had evicted since the previous line. It now reads only the shapes' heads, as a lookup by ID does. The fetch then read 2.8 MB of index in place of 9.5, and the query took two thirds of the CPU time.
