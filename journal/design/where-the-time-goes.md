@@ -75,3 +75,33 @@ The peak was 22 right answers a second, and 65% of that at nine times the load. 
 ## The question for the second run
 
 Do later passes that keep their nodes, the scaled round timeout, the check of edits beside the rounds and the cheaper relays remove the tail on 499 machines, and what is the longest phase then?
+
+## 499 servers, 96bdf7e7
+
+**The result is worse: 1,162 ms at p50, and 193 of 500 queries had no useful answer.** One payment host collapsed for 100 s. Without that host, the times would be 543 ms at p50 and 6.3 s at p90, with 10 queries
+that have none. The first revision took 430 ms at p50, against 491, and 1,967 ms at p99, against 1,417. Final answers were right within 30 s in 182 of 500. No answer was wrong.
+
+The runs differ in more than the build: they had other machines, and the agent with the hung disk failed to start here, so that node refused connections instead. The table has only the 307 queries with a useful answer, which flatters it.
+
+| Phase | Half finished | 90% | The last | Computing | Waiting for a core | Disk | Other wait on the node | Sending and transit | Finished, waiting for others | Why the last was last, mean ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Count, 493 nodes | 45 / 128 | 68 / 220 | 126 / 374 | 3% | 3% | 0% | 3% | 61% | 31% | A slower machine: 94 in transit, and 27 in the run queue for 4 of CPU. Two in five were payment hosts |
+| Links, 114 nodes | 41 / 113 | 61 / 167 | 83 / 206 | 1% | 2% | 0% | 1% | 65% | 31% | Transit, 78 |
+| Lines of the other nodes | 3 / 49 | 6 / 74 | 15 / 166 | 0% | 1% | 0% | 0% | 54% | 46% | Transit, 15, and the run queue, 9 |
+| Lines of 29 gateways | 13 / 60 | 21 / 89 | 29 / 121 | 2% | 1% | 0% | 2% | 60% | 35% | Transit, 29 |
+
+A node's count now takes 1.9 ms of CPU instead of 7.3, and each round's median is 15 to 38% shorter.
+
+**What stands in the way, worst first:**
+
+1. **Waiting queries overload a slow, saturated host.** `payment-1` lost 15% of its time to the hypervisor. From 60 s on, requests reached it 2 to 8 s late, and its index fell behind. It got 1,462 count calls for
+   500 queries, and sent twice the packets of the other payment hosts. Every node got 2.1 count calls for each query, so later passes ask all nodes again. That these repeats caused the collapse is a guess.
+   The median was 353 to 414 ms in the first 50 s, and 490 to 520 ms in the last 75 s, when few queries waited. Later commits spread those passes, and have not run on a fleet.
+2. **Transit is 60 to 65% of each round.** A coordinator still spends about 400 ms of CPU on a query that it coordinates. The count carries 3.6 MB of tuples, nine times what a semi-join needs.
+3. **Links add two rounds' transit,** about 110 ms, for under 2 ms of work on each node.
+4. **A node that refuses connections delays the count.** The round waited last for it in 145 queries. With that node, and one that was still indexing, the first revision on idle hosts took 246 ms at p50 and 805 at p99, in 92 queries.
+5. A coordinator and a payment host reached 277 and 278 MB, against 256.
+
+A step with about 2.5 million trace IDs (`--mix broad`) had its first page after 0.9 and 1.3 s. It had moved 2.7 GB when it reached its timeout of 8 s. Its events need links, which the simulation of that join lacks.
+
+**My mistake.** The first attempt on these machines measured nothing: the client's warm-up waited for the unindexed nodes and then for the faults, and missed its start. Use `--no-warm-up`, and warm up separately.
