@@ -7,17 +7,20 @@ The history behind the code: each problem, the options with their numbers, and w
 - [Access groups belong to files](design/access-groups-per-file.md)
 - [Admission and memory under overload](design/admission.md)
 - [Aggregates](design/aggregates.md)
+- [Alerts](design/alerts.md)
 - [The allocator](design/allocator.md)
 - [Checkpoints inside deflate blocks and zstd frames](design/archive-checkpoints.md)
 - [The baseline commit](design/baseline.md)
 - [The bounds of an event without a timestamp (bug 1241)](design/bounds-of-undated-events.md)
 - [Broad patterns and long windows](design/broad-patterns.md)
 - [Calls along a query's tree](design/calls-along-the-tree.md)
+- [Calls: span operators, durations and the graph](design/calls.md)
 - [What a flagship costs one node](design/candidate-shapes.md)
 - [`patterns`, `compare` and top groups](design/causes.md)
 - [The choice of an event's time](design/choice-of-a-time.md)
 - [A client in a partition, and in a restart of all agents](design/client-in-an-outage.md)
 - [Which clock was stepped](design/clock-steps.md)
+- [Prefetching for a fresh install](design/cold-scan-prefetch.md)
 - [Long windows on a cold, slow disk](design/cold-windows.md)
 - [Filters on numbers and choices](design/column-filters.md)
 - [Competing names for a level, a service and a time](design/competing-names.md)
@@ -26,10 +29,13 @@ The history behind the code: each problem, the options with their numbers, and w
 - [Copies and equal runs: one decision table](design/copies-and-runs.md)
 - [Copies of one record: evidence instead of a comparison of words](design/copies-of-one-record.md)
 - [What the fixes of 0.3.0 cost the main job](design/cost-of-the-fixes.md)
+- [The check of edited files, beside the rounds](design/deferred-check.md)
 - [A deleted log is a gap](design/deleted-gaps.md)
 - [A trace's duration counts the time between nodes](design/duration-between-nodes.md)
 - [Edits in place](design/edits-in-place.md)
+- [Error lines, sectors and smaller tables](design/error-lines-and-sectors.md)
 - [Evidence for another zone, year, pass or line end](design/evidence-for-other-times.md)
+- [An export reads one page ahead](design/export-prefetch.md)
 - [From the last round to the screen, and fewer rounds](design/fetch-pipeline.md)
 - [Field profiles: indexing wide events](design/field-profiles.md)
 - [File identity and consistent listings](design/file-identity.md)
@@ -51,7 +57,10 @@ The history behind the code: each problem, the options with their numbers, and w
 - [The layout of the index](design/index-layout.md)
 - [Queries that the index does not decide](design/index-scans.md)
 - [Templates and shapes on real logs](design/index-templates.md)
+- [The instructions of a build, and what 200 MB/s would take](design/indexer-instructions.md)
+- [Builds and merges side by side](design/indexer-pipeline.md)
 - [Backfill speed, memory and order](design/indexer-speed.md)
+- [The whole investigation in the page](design/investigation-in-the-page.md)
 - [The planner's thresholds](design/join-plans.md)
 - [A node that a query reaches late](design/late-nodes.md)
 - [Line search and export](design/line-search.md)
@@ -63,6 +72,8 @@ The history behind the code: each problem, the options with their numbers, and w
 - [Mass failure](design/mass-failure.md)
 - [Membership](design/membership.md)
 - [One memory pool](design/memory-pool.md)
+- [What a flagship costs each node, and what a file costs a query](design/node-cost.md)
+- [One pass over a newly compressed log](design/one-pass-per-new-archive.md)
 - [One oracle, and tests that can fail](design/oracle.md)
 - [Outlines: a node without an index on a busy host](design/outlines.md)
 - [A regression gate for the parser](design/parser-gate.md)
@@ -86,11 +97,14 @@ The history behind the code: each problem, the options with their numbers, and w
 - [What a query reads of a segment](design/segment-summaries.md)
 - [Sharing the check of edited files](design/shared-check-of-edits.md)
 - [Shared tuples, and tuples with the count](design/shared-tuples.md)
+- [Shares, earlier periods, the oldest lines and saved results](design/shares-and-order.md)
 - [Which nodes a first revision does not wait for](design/slow-nodes.md)
 - [Extracted fields, aliases and the units of durations](design/source-fields.md)
 - [Telling a stalled node from a slow one](design/stall-detection.md)
 - [A static binary that loads nothing from the host](design/static-binary.md)
+- [Healthy nodes that are late](design/stragglers.md)
 - [The order of a stream's files, and the times of undated lines](design/stream-order.md)
+- [systemd's journal as a source](design/systemd-journal.md)
 - [Readiness and the watchdog](design/systemd-unit.md)
 - [Terminal output](design/terminal-output.md)
 - [Timelines in true order](design/timeline-order.md)
@@ -104,8 +118,10 @@ The history behind the code: each problem, the options with their numbers, and w
 - [A query is urgent until it covers the healthy nodes](design/useful-answer-and-completion.md)
 - [Origins of values, file contexts and layout tables](design/value-origins.md)
 - [Filters that read whole logs on realistic data](design/variable-tokens.md)
+- [What waiting queries cost new ones](design/waiting-queries.md)
 - [The web UI's structure](design/web-ui.md)
 - [Segments for a week on a slow disk](design/week-segments.md)
+- [Where the time of the incident's trace query goes](design/where-the-time-goes.md)
 - [The wire format](design/wire-format.md)
 - [Substrings, and plain words among IDs](design/word-parts.md)
 - [Reading a log without delaying its writer](design/writer-locks.md)
