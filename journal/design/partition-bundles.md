@@ -47,7 +47,7 @@ nodes has 45% of all traces, so the second has 71 million at 5.5 bytes, or 390 M
 | Direct sets | 600 | 128,000 TLS handshakes add about 300 MB |
 | Groups of 250 | 680 | 250 peers for each node |
 | Fingerprints of 48 bits | 680 | One count in 25 would be wrong |
-| A sixth of the nodes send whole fingerprints, and the others prefixes and a checksum, and then what the owner lacks | About 500 | A second round in each pull. The one to try next |
+| A sixth of the nodes send whole fingerprints, and the others prefixes and a checksum, and then what the owner lacks | About 500 | A second round in each pull. [Prefix sets](prefix-sets.md) are a variant of it |
 
 ## What failed
 
