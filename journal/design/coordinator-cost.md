@@ -30,11 +30,11 @@ The guess was that coverage dominates the first, and signatures the second. Both
 The rest of both is spread over hundreds of functions that run once, with cold caches. The CLI took 87 ms at 500 nodes and 104 at 2,000, and most of
 that writes 9 MB of events.
 
-## Coverage as one range with exceptions: not built
+## Coverage as one range with exceptions
 
-It would save at most the 1.2%, and the 1% of decoding gaps. A report's other fields differ for each node: its snapshot time, its clock's offsets,
-its file digest and its files' identities. In an open window even the range differs, since it ends at the node's snapshot. It would need a new message
-and a flag for older clients. Between machines a summary is compressed already.
+At first it was not built, since it saves at most the 1.2%. It now is, because a query on a sick fleet has six revisions: the first has the names, one range, each node's offset from
+its end and the exceptions, and a later one only the changed nodes. 1,000 complete nodes take 8 kB, which is their names. Its CPU time was not measured. A `before_oldest_log` gap makes a node an exception.
+A relay's reports still travel for each node, and so do the clock offsets of each page.
 
 ## Changes
 
@@ -59,3 +59,32 @@ twice the cost at 500. That suggests 35 to 40 ms.
 At 2,000 nodes, 5.4 MB in and out at 1.2 ns a byte, 88 links with six socket calls of 10 µs, a TLS handshake and 2 µs for each node come to about 17 ms. Reaching
 25 would take vectors in place of the rounds' maps (10%), reports that relays merge into columns (15%), and fewer copies and links, all together.
 An idle node needs fewer than its ten wake-ups: one thread for the audit line and the record, and no job to close a snapshot that read nothing.
+
+## Fewer links
+
+On 1,000 agents at non-loopback addresses, half of the coordinator's time was in its network thread, and half of its 62 links went to its own group. That group now has a relay too. Making it
+a part of the usual tree would have had agents of 0.3.0 refuse each first call, so it gets permits, which take 1.4% of the profile. A round's targets also moved from B-trees to sorted vectors.
+
+Two coordinators of one fleet, in different layers, answered 15 flagships each in turn. Each cell is the median CPU time in ms, on a machine with a load of 150 to 230. The two changes were not measured apart.
+
+| | Old | New |
+| --- | --- | --- |
+| Both with the old build | 36.7 | 36.7 |
+| Clocks slowed 30 times, so no polls | 37.0 | 26.3 |
+| Clocks slowed 4 times | 48.8 | 39.3 |
+
+A relay stayed at 12 to 13 ms. The profile is then flat: 28% is system calls, and no function of the engine has over 2%. **2,000 nodes were not measured this way.** The square root suggests 35 to 40 ms,
+so 25 is still missed. The command-line client took 185 ms, for 14 MB of NDJSON. Its coverage is not among its 70 largest functions.
+
+## What 499 busy one-core machines showed
+
+None of these changes was timed alone.
+
+| Finding | Change |
+| --- | --- |
+| A call took 15 to 47 ms in transit, since each change of the thread waits in the run queue | Relays of counts, links and fetches stay on the network thread |
+| A link round of a few kB took 101 ms behind the early fetch | It is sent and read first |
+| A third of a scan's engine time tested each awaited node's wait, with a read of the clock, after each update | Only if some node is silent |
+| Each revision hashed all frames again | The hashes are kept |
+
+Reading the pool also showed that it dropped a peer's connection after an hour without a query, although its ping channel was open. The next query then paid a handshake on each hop.

@@ -61,3 +61,25 @@ With two changes a second among 200 nodes, a pattern query's p99 of 100 runs was
 so the machine's load hides the difference. All 960 results were complete, with the right count.
 
 Without registrars, peers still push each inventory, now as a zstd patch: under 500 bytes for one node added to 10,000. Every agent still pings all its peers for it.
+
+## 2,000 real agents
+
+`insitu-bench churn`, on 16 CPUs of a machine that ran other work too. Each run was cut at 5 minutes, so none had a whole week or reached the kill of a third.
+
+| Run | All ready after | Outcome |
+| --- | --- | --- |
+| The grid grows with the joins | 183 s | The largest agent had 158 MB: a registrar takes a thread and a snapshot for each enrolment. It now serves 8 at once |
+| With that limit, and the machines announced by `node reconcile` | Never | 1,917 were ready after 4 minutes, and the agents' network threads did little but ping |
+| With a budget for pings | 173 s | The largest agent had 112 MB. 200 machines were replaced under 5 outages of registrars, and all 17 flagships were right. A change cost an agent 1.5 ms and 1.7 kB |
+| The same again | Never | Not examined. So the budget is not shown to be enough on an overloaded machine |
+
+A slow ping caused up to 24 more, reset its period to 500 ms, and after 1 s had all peers pinged, which made the next ones slow. In the simulation with 300 to 900 ms of latency, the budget takes
+40 nodes from 32 pings a second each to 10.
+
+With 100 machines starting at once, their lines took 22 and 28 s, and flagships took 1 to 9 s before the churn and up to 33 s in it. Those times measure the saturated machine.
+200 agents had a whole week, 140 replacements in 28 s: lines after at most 0.9 s, and a slowest flagship of 610 ms among 30, against 163 ms among 20 before the churn.
+
+## Migration from the release 0.3.0
+
+30 agents of that release's own binary were upgraded ten at a time, got three registrars and admitted a pool's node, with unchanged credentials. Its client found that node's lines.
+The machine was so loaded that only 10 queries ran meanwhile. All were right, and one was `partial` for its `inventory` while the first roster was made.

@@ -11,6 +11,7 @@ pub(crate) mod followers;
 pub(crate) mod overload;
 mod pacer;
 pub(crate) mod page_shares;
+mod ping_budget;
 pub(crate) mod reserved_bytes;
 pub(crate) mod served_queries;
 mod services;
@@ -68,6 +69,7 @@ pub(crate) struct Resources {
     pacer: pacer::Pacer,
     pub slow_calls: slow_calls::SlowCalls,
     pub page_shares: page_shares::PageShares,
+    pub ping_budget: ping_budget::PingBudget,
     pub store_calls: Arc<StoreCalls>,
     pub file_lists: FileLists,
     pub followed_paths: FollowedPaths,
@@ -117,6 +119,7 @@ impl Resources {
             pacer: pacer::Pacer::default(),
             slow_calls: slow_calls::SlowCalls::default(),
             page_shares: page_shares::PageShares::default(),
+            ping_budget: Default::default(),
             store_calls: Arc::default(),
             file_lists: FileLists::new(&config.memory),
             followed_paths: FollowedPaths::default(),

@@ -25,6 +25,10 @@ const FIRST_PING_PERIOD: Duration = Duration::from_millis(500);
 /// [`MAX_EXTRA_PINGS`] follow at once, of which some meet no such wait.
 const MAX_OFFSET_UNCERTAINTY: Micros = 4_000;
 const MAX_EXTRA_PINGS: u32 = 24;
+/// Those that follow each other quickly until the period is [`PING_PERIOD`] again.
+const EARLY_PING_COUNT: u32 = 3;
+/// What a ping of all peers is charged as.
+const USUAL_PEER_COUNT: u32 = 64;
 /// A peer that is silent for this long becomes a suspect.
 const PONG_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this long without a pong the channel is opened again.
@@ -303,6 +307,7 @@ async fn ping_peer(resources: Arc<Resources>, peer: NodeIndex, wakeup: Arc<Notif
         if result.is_ok()
             && uncertainty > MAX_OFFSET_UNCERTAINTY
             && extra_ping_count < MAX_EXTRA_PINGS
+            && resources.ping_budget.try_spend(1)
         {
             extra_ping_count += 1;
             // Only a regular ping starts another series.
@@ -314,7 +319,8 @@ async fn ping_peer(resources: Arc<Resources>, peer: NodeIndex, wakeup: Arc<Notif
         let round_trip = resources.peers.get_round_trip(peer);
         let has_slowed =
             round_trip >= SLOW_LINK_DELAY.max(earlier_round_trip + SLOW_LINK_DELAY / 4);
-        if started.elapsed() >= FIRST_PING_PERIOD || has_slowed {
+        let is_slow = started.elapsed() >= FIRST_PING_PERIOD;
+        if has_slowed || (is_slow && resources.ping_budget.try_spend(EARLY_PING_COUNT)) {
             period = FIRST_PING_PERIOD;
         }
         let jitter = period.mul_f64((resources.runtime.get_random() % 256) as f64 / 1024.0);
@@ -359,7 +365,11 @@ async fn suspect_after_timeout(resources: &Resources, peer: NodeIndex, wakeup: &
     loop {
         silence += ticker.tick().await;
         let is_connected = || resources.membership.has_pong_since(started);
-        if silence >= PONG_TIMEOUT / 2 && !has_asked_others && !is_connected() {
+        if silence >= PONG_TIMEOUT / 2
+            && !has_asked_others
+            && !is_connected()
+            && resources.ping_budget.try_spend(USUAL_PEER_COUNT)
+        {
             has_asked_others = true;
             resources.peers.request_all_pings();
         }

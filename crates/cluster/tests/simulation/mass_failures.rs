@@ -216,3 +216,21 @@ fn print_mass_failure_costs() {
         }
     }
 }
+
+/// Without a budget, each late pong causes further pings.
+#[test]
+fn congestion_does_not_multiply_the_pings() {
+    const NODE_COUNT: usize = 40;
+    const SECONDS: u64 = 30;
+    simulate(async {
+        let fleet = Fleet::start(1, NODE_COUNT, 0).await;
+        sleep(Duration::from_secs(30)).await;
+        fleet.switch.state.lock().latency_ms = 300..900;
+        sleep(Duration::from_secs(45)).await;
+        fleet.switch.state.lock().message_count = 0;
+        sleep(Duration::from_secs(SECONDS)).await;
+        let ping_count = fleet.switch.state.lock().message_count / 2;
+        let rate = ping_count / SECONDS / NODE_COUNT as u64;
+        assert!(rate <= 22, "{rate} pings a second from each node");
+    });
+}
