@@ -81,7 +81,9 @@ The history behind the code: each problem, the options with their numbers, and w
 - [Evaluating a pattern under clock skew](design/pattern-search.md)
 - [Giving the peers their best configuration](design/peer-tuning.md)
 - [A phrase can end with a key](design/phrase-ends-with-a-key.md)
+- [Prefix sets](design/prefix-sets.md)
 - [Sharing a node: slices, users and two priorities](design/priority.md)
+- [The independent check of the promises for 0.4.0](design/promise-check-0.4.0.md)
 - [Checking the engine from outside](design/promise-checker.md)
 - [A query pays for the files that have changed](design/query-cost-per-file.md)
 - [Queries as users type them](design/query-spellings.md)

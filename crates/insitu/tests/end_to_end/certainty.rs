@@ -419,8 +419,14 @@ fn deleted_log_affects_only_the_negated_steps_that_it_may_have_matched() {
         count_matches(&cluster, "{started} and not {charged}"),
         (0, 0)
     );
+    let listing_path = (cluster.get_node_directory("worker")).join("files/listed-logs-v1");
+    wait_until("the listing is stored", Duration::from_secs(90), || {
+        Ok(listing_path.exists())
+    })
+    .unwrap();
+    let old_listing = fs::read(&listing_path).unwrap();
     fs::remove_file(path).unwrap();
-    for is_restarted in [false, true] {
+    for (is_restarted, has_old_listing) in [(false, false), (true, false), (true, true)] {
         if is_restarted {
             let state_path = cluster
                 .get_node_directory("worker")
@@ -430,6 +436,10 @@ fn deleted_log_affects_only_the_negated_steps_that_it_may_have_matched() {
             })
             .unwrap();
             cluster.kill_agent("worker").unwrap();
+            // As after a crash between the writes of the deletion and of the listing.
+            if has_old_listing {
+                fs::write(&listing_path, &old_listing).unwrap();
+            }
             cluster.restart_agent("worker").unwrap();
             cluster.wait_until_complete().unwrap();
         }

@@ -65,6 +65,10 @@ impl DeletedLogs {
         let saved = state_directory.and_then(load_listing);
         let is_new = state_directory.is_some() && saved.is_none();
         let mut saved = saved.unwrap_or_default();
+        let deleted = state_directory.map(load_deleted_logs).unwrap_or_default();
+        // After a crash between the two writes, the listing still has the logs whose deletion is stored.
+        let deleted_ids = HashSet::from_iter(deleted.iter().map(|log| log.generation_id));
+        saved.logs.retain(|(id, _)| !deleted_ids.contains(id));
         for (_, log) in &mut saved.logs {
             log.saved_time.get_or_insert(saved.time);
             log.is_source_changed = (saved.source_patterns.get(log.source_index))
@@ -73,7 +77,7 @@ impl DeletedLogs {
         DeletedLogs {
             state: Mutex::new(State {
                 listed: HashMap::from_iter(saved.logs),
-                deleted: Arc::new(state_directory.map(load_deleted_logs).unwrap_or_default()),
+                deleted: Arc::new(deleted),
                 is_listing_dirty: saved.source_patterns != source_patterns,
                 record_start: saved.record_start.or(is_new.then(get_current_time)),
                 is_new,
