@@ -105,3 +105,8 @@ A node's count now takes 1.9 ms of CPU instead of 7.3, and each round's median i
 A step with about 2.5 million trace IDs (`--mix broad`) had its first page after 0.9 and 1.3 s. It had moved 2.7 GB when it reached its timeout of 8 s. Its events need links, which the simulation of that join lacks.
 
 **My mistake.** The first attempt on these machines measured nothing: the client's warm-up waited for the unindexed nodes and then for the faults, and missed its start. Use `--no-warm-up`, and warm up separately.
+
+## One machine, 82d0dc3a
+
+`insitu-bench incident --cpu-slowdown 2 --load-seed 7` on 32 idle cores, one run: 177, 295 and 450 ms at p50, p90 and p99, and 264 of 500 final answers within 30 s. None was refused, shed or wrong.
+The count took 67 ms at p50 and the fetch 80, and both mostly waited last for a payment or checkout host. An earlier build had 126 and 192 ms, no p99 and 301 final answers, with a fetch of 44 ms, on another day and machine.
