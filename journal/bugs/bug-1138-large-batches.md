@@ -10,6 +10,6 @@
 
 **Failed attempt.** Using the plan for a rare step from 1,024 IDs on caused bug 1215.
 
-**Cost.** Such a query reads its pairs twice. A node that runs f0cb4ee still refuses. The links must fit the memory that docs/linked-ids.md states.
+**Cost.** Such a query reads its pairs twice. A node that runs f0cb4ee still refuses. The links must fit the memory that docs/guide/linked-ids.md states.
 
 **Test.** `large_batches_are_linked_beside_a_rare_step` and `large_batches_are_linked_without_a_rare_step`.

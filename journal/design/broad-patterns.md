@@ -2,7 +2,7 @@
 
 `{tenant:t-3}` matches 93 million events of 5 million traces in one hour of 1,000 nodes. In 0.2.0 it moved 1.9 GB, 16 MB of them into one agent, and showed nothing
 until the join had ended. Over a day it showed nothing until every node had read a day of index. The aims: the newest 100 in 300 ms, an estimate within 2%,
-and the exact count in 1 s with 500 MB and 5 MB into any agent. [docs/protocol.md](../../docs/protocol.md#broad-patterns) has the rules.
+and the exact count in 1 s with 500 MB and 5 MB into any agent. [docs/internals/protocol.md](../../docs/internals/protocol.md#broad-patterns) has the rules.
 
 ## What each change gains
 

@@ -36,7 +36,7 @@ seeds (32,400) gave no wrong ordinary one, and 2 others. One was a dated copy th
 | inotify | `>`, `>>`, `touch -m` and `dd conv=notrunc` give equal events |
 | A private mapping, whose dirty page a truncation discards | Would decide `job > job.log` for a running agent, but pins the file and its mount |
 | Flag every pair that no timestamp decides | Each cron job with constant output would be `partial` |
-| **One table on birth times and the source's parser, with a third verdict** | Chosen. docs/files.md has it |
+| **One table on birth times and the source's parser, with a third verdict** | Chosen. docs/reference/files.md has it |
 
 A file's key is its inode and birth time: on ext4, 2,000 recreations all reused the inode, and none the birth time.
 

@@ -1,6 +1,6 @@
 # Linked IDs
 
-`docs/linked-ids.md` has the rule. This note has the plan, and what it costs.
+`docs/guide/linked-ids.md` has the rule. This note has the plan, and what it costs.
 
 ## Decisions
 

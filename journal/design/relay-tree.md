@@ -1,7 +1,7 @@
 # Relay tree and two-hop shuffle
 
 Both alternatives are kept behind the hidden flags `--plan-flat-fan-out` and `--plan-direct-shuffle`. They are the default up to 64 nodes,
-where every node is a peer anyway. Bytes at larger sizes are in `docs/protocol.md`.
+where every node is a peer anyway. Bytes at larger sizes are in `docs/internals/protocol.md`.
 
 ## Measurements
 

@@ -1,7 +1,7 @@
 # Revisions: when a round stops waiting
 
 A query must give a useful answer within 500 ms while some nodes are paused, slow or behind lossy links. *Useful* means that every healthy node is covered.
-[docs/protocol.md](../../docs/protocol.md) has the rules that are in the code. This entry has those that were tried. The memory of slow nodes in it was
+[docs/internals/protocol.md](../../docs/internals/protocol.md) has the rules that are in the code. This entry has those that were tried. The memory of slow nodes in it was
 later replaced: see [slow-nodes.md](slow-nodes.md).
 
 ## The simulated incident

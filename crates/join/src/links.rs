@@ -1,4 +1,4 @@
-//! Links the events that lack a key to their traces. `docs/linked-ids.md` has the rule.
+//! Links the events that lack a key to their traces. `docs/guide/linked-ids.md` has the rule.
 //!
 //! Traces never merge. A [`Link`] says that an event with its child ID is in the traces of its parent ID.
 //!

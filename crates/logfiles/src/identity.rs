@@ -1,6 +1,6 @@
 //! Decides which files hold one generation, and gives each generation the ID that it had before or a new one.
 //!
-//! Only files of which one starts with all the content of the other are compared. The decision table of docs/files.md
+//! Only files of which one starts with all the content of the other are compared. The decision table of docs/reference/files.md
 //! has the rules: rows 1 to 3 are in `succession`, and rows 4 to 10 in `table`. They see a file as a `candidate` with a
 //! `location`. `assignment` applies them to a listing, and `update` and `verdicts` record the result. A verdict is stored, and holds
 //! until the files diverge. `groups` passes access groups between such files, whatever the verdict is.

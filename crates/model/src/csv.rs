@@ -1,4 +1,4 @@
-//! Records as the comma-separated values that the CLI and the HTTP API write. docs/cli.md has the columns.
+//! Records as the comma-separated values that the CLI and the HTTP API write. docs/reference/cli.md has the columns.
 
 use crate::aggregate::{
     AggregateSpec, Measures, Row, ValueSummary, compute_fraction, escape_invalid_bytes,

@@ -1,4 +1,4 @@
-//! Records as the JSON lines that the CLI and the HTTP API write, and back. docs/cli.md has the format.
+//! Records as the JSON lines that the CLI and the HTTP API write, and back. docs/reference/cli.md has the format.
 
 mod causes;
 mod events;

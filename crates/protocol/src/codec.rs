@@ -2,7 +2,7 @@
 //!
 //! [`tag_struct`] and [`tag_enum`] give a type its tags. A reader skips a tag that it does not know, and a field that is
 //! empty (zero, false, `None` or without elements) is not sent. So a new field needs the next tag, and its empty value
-//! must mean what earlier releases do. `docs/protocol.md` has the rules.
+//! must mean what earlier releases do. `docs/internals/protocol.md` has the rules.
 
 use crate::WireError;
 use bytes::Bytes;

@@ -25,7 +25,7 @@ pub const LATE_LINES_LEVEL: FeatureLevel = 3;
 pub const BUNDLE_LEVEL: FeatureLevel = 3;
 /// From this level on, an agent answers a [`crate::Hello::Lease`].
 pub const LEASE_LEVEL: FeatureLevel = 3;
-/// From this level on, a node knows the patterns and the commands of docs/calls.md.
+/// From this level on, a node knows the patterns and the commands of docs/guide/calls.md.
 pub const CALLS_LEVEL: FeatureLevel = 3;
 /// From this level on, a node counts shares and finds the oldest results.
 pub const SHARE_AND_REVERSE_LEVEL: FeatureLevel = 3;

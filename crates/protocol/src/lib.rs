@@ -2,7 +2,7 @@
 //!
 //! | Module | Job |
 //! | --- | --- |
-//! | `messages`, `call`, `gossip`, `sharing` | The messages. `docs/protocol.md` describes their order |
+//! | `messages`, `call`, `gossip`, `sharing` | The messages. `docs/internals/protocol.md` describes their order |
 //! | [`registry`] | The requests about a fleet's roster |
 //! | [`codec`], `schema`, `frames`, `wire` | Their encoding, and that of other crates' types |
 //! | `features` | The feature levels of mixed fleets |

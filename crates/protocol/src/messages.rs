@@ -1,4 +1,4 @@
-//! The messages between clients and agents. `docs/protocol.md` describes their order.
+//! The messages between clients and agents. `docs/internals/protocol.md` describes their order.
 
 use crate::coverage::CompactCoverage;
 use crate::timelines::TimelinePage;

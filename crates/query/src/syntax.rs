@@ -1,4 +1,4 @@
-//! Query text to filters and patterns, by recursive descent. docs/query-language.md has the grammar.
+//! Query text to filters and patterns, by recursive descent. docs/reference/query-language.md has the grammar.
 
 mod cursor;
 mod duration;

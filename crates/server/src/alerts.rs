@@ -1,4 +1,4 @@
-//! Evaluates the alerts of the saved queries, and sends them to Alertmanager. docs/alerts.md has the rules.
+//! Evaluates the alerts of the saved queries, and sends them to Alertmanager. docs/guide/alerts.md has the rules.
 //!
 //! Replicas share nothing. Each repeats its firing alerts with an expiry and never sends a resolve, so an alert ends
 //! only once no replica has it. `observation` runs the requests, `state` decides what fires, and `message` words it.

@@ -1,7 +1,7 @@
 //! `insitu serve`: the web UI, a streaming HTTP API and Jaeger's query API, over one user's [`Client`].
 //!
 //! A request passes `guard`, becomes a cluster request in `api` or `jaeger`, and its records stream back.
-//! The page in `ui/` is a client of `api` like any other. docs/http-api.md has the endpoints.
+//! The page in `ui/` is a client of `api` like any other. docs/reference/http-api.md has the endpoints.
 //! `rules` holds the saved queries, and `alerts` evaluates those that have an alert.
 
 mod alerts;

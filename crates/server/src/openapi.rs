@@ -83,7 +83,7 @@ fn describe_responses() -> Value {
     });
     json!({
         "result": {
-            "description": "One JSON record on each line, as docs/cli.md describes them. The last is an `error`, or the \
+            "description": "One JSON record on each line, as docs/reference/cli.md describes them. The last is an `error`, or the \
                 `summary`, whose `status` says whether the result is `complete`, `partial`, `truncated` or `refused`.",
             "content": {
                 "application/x-ndjson": { "schema": { "type": "string" } },

@@ -1,4 +1,4 @@
-/** The NDJSON records that the page reads. docs/cli.md describes them. */
+/** The NDJSON records that the page reads. docs/reference/cli.md describes them. */
 
 export interface Line {
   type: "line";

@@ -1,4 +1,4 @@
-//! The agents' share of a fleet with registrars. `docs/protocol.md` has the rules.
+//! The agents' share of a fleet with registrars. `docs/internals/protocol.md` has the rules.
 //!
 //! | Module | Job |
 //! | --- | --- |

@@ -296,7 +296,7 @@ fn a_trace_of_a_payload_is_dismissed_or_undecided() {
     check_with(&[("trace_id", "extra.trace_id")], &[["", LINE, "TRACE"]]);
 }
 
-/// The assumption of `docs/sources.md`: the logger's slot is absent from the sample, and ranks no higher than the payload's.
+/// The assumption of `docs/reference/sources.md`: the logger's slot is absent from the sample, and ranks no higher than the payload's.
 #[test]
 #[rustfmt::skip]
 fn a_payload_in_the_usual_slot_counts_as_the_loggers_until_the_source_names_that() {

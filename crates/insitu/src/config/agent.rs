@@ -1,4 +1,4 @@
-//! The agent's config file. docs/operations.md describes each key.
+//! The agent's config file. docs/guide/operations.md describes each key.
 
 use super::limits::LimitsTable;
 use super::values::{Address, Duration, LogLevel, Name};

@@ -1,4 +1,4 @@
-//! Saved queries, and alerts with a real Alertmanager, as `docs/alerts.md` describes them.
+//! Saved queries, and alerts with a real Alertmanager, as `docs/guide/alerts.md` describes them.
 
 use crate::cause_routes::Server;
 use crate::causes::run_command;

@@ -1,4 +1,4 @@
-//! `patterns` and `compare`, as `docs/causes.md` describes them.
+//! `patterns` and `compare`, as `docs/guide/causes.md` describes them.
 
 use crate::support::{
     FLEET_START, Fixture, find_sample, reserve_machine, share_machine, start_cluster, write_fleet,

@@ -1,4 +1,4 @@
-//! One request with several IDs is one trace. `docs/linked-ids.md` has the rule.
+//! One request with several IDs is one trace. `docs/guide/linked-ids.md` has the rule.
 
 use crate::cause_routes::Server;
 use crate::exports::run_export;

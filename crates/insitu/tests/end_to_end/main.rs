@@ -1,4 +1,4 @@
-//! Tests that drive the `insitu` binary and real agent processes. docs/testing.md describes them.
+//! Tests that drive the `insitu` binary and real agent processes. docs/internals/testing.md describes them.
 
 mod added_fields;
 mod alerts;

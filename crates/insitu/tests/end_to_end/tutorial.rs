@@ -1,4 +1,4 @@
-//! Runs the commands of docs/tutorial.md on the demo.
+//! Runs the commands of docs/guide/tutorial.md on the demo.
 
 use crate::support::{BINARY, reserve_machine};
 use rustix::process::{Pid, Signal, kill_process};
@@ -6,7 +6,7 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
-const TUTORIAL: &str = include_str!("../../../../docs/tutorial.md");
+const TUTORIAL: &str = include_str!("../../../../docs/guide/tutorial.md");
 
 /// What the tutorial's text relies on in the output of each command.
 const EXPECTED_OUTPUTS: &[&str] = &[

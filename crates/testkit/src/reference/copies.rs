@@ -1,4 +1,4 @@
-//! The rule of `docs/query-language.md` for one record in two files of a node.
+//! The rule of `docs/reference/query-language.md` for one record in two files of a node.
 
 use super::pattern::Occurrence;
 use crate::oracle::KnownEvent;

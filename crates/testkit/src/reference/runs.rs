@@ -1,4 +1,4 @@
-//! Divides a stream's files into runs, within which file position orders events. docs/files.md has the rule.
+//! Divides a stream's files into runs, within which file position orders events. docs/reference/files.md has the rule.
 
 use super::ReferenceFile;
 use crate::time::Micros;

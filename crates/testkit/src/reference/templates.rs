@@ -1,4 +1,4 @@
-//! The rows of `insitu patterns`, by the rules of docs/causes.md, with regexes and without any limit on their number.
+//! The rows of `insitu patterns`, by the rules of docs/guide/causes.md, with regexes and without any limit on their number.
 
 use super::text::compile_constant;
 use super::{Reference, syntax};

@@ -1,4 +1,4 @@
-//! Runs the commands that docs/operations.md gives for adding, moving and retiring a node.
+//! Runs the commands that docs/guide/operations.md gives for adding, moving and retiring a node.
 //!
 //! `ssh`, `scp`, `sudo`, `install` and `systemctl` are shell functions, with a directory for each server. Only the
 //! agents' addresses are replaced, with loopback ones.
@@ -7,7 +7,7 @@ use super::installation::*;
 use std::fs;
 use std::process::Command;
 
-const MANUAL: &str = include_str!("../../../../../docs/operations.md");
+const MANUAL: &str = include_str!("../../../../../docs/guide/operations.md");
 
 const SHELL_FUNCTIONS: &str = r#"
 set -eu

@@ -1,4 +1,4 @@
-//! Setting up, changing and guarding a cluster, as docs/operations.md and docs/security.md describe it.
+//! Setting up, changing and guarding a cluster, as docs/guide/operations.md and docs/guide/security.md describe it.
 
 mod access;
 mod added_sources;

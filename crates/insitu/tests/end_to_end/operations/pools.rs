@@ -1,4 +1,4 @@
-//! Machines that join a pool with a token and leave it, as docs/autoscaling.md describes it.
+//! Machines that join a pool with a token and leave it, as docs/guide/autoscaling.md describes it.
 
 use super::installation::*;
 use insitu_testkit::answer::NodeStatus;
