@@ -1,4 +1,4 @@
-//! Messages and bytes on large fleets. The ignored test prints the table for `docs/internals/protocol.md`:
+//! Messages and bytes on large fleets. The ignored test prints them for each plan:
 //! `cargo test --release -p insitu-cluster -- --ignored --nocapture print_traffic`
 
 use crate::fleet::*;

@@ -188,7 +188,7 @@ fn nodes_that_stall_together_in_any_round_cost_one_wait() {
 }
 
 #[test]
-#[ignore = "prints the table of docs/internals/protocol.md"]
+#[ignore = "prints the virtual time that pauses add"]
 fn print_stall_costs() {
     for (plan, request) in [
         ("semi-join", build_semi_join_request()),
