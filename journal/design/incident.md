@@ -1,6 +1,6 @@
 # The incident workload on real machines
 
-100 one-core machines, 20 users, one run each; `docs/fleet-performance.md` has the setup. Times are to the useful answer.
+100 one-core machines, 20 users, one run each; [earlier-figures.md](earlier-figures.md#fleets) has the setup. Times are to the useful answer.
 
 | Logs, conditions | Change before it | Result |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # What real machines showed
 
-`docs/fleet-performance.md` has the setup. The 50-machine runs used 9d7d743 and 92ef45c, the 100- and 200-machine runs 496d066, and the
+[earlier-figures.md](earlier-figures.md#fleets) has the setup. The 50-machine runs used 9d7d743 and 92ef45c, the 100- and 200-machine runs 496d066, and the
 1,000-machine run 0ff8315. Every figure is one run.
 
 ## Compression

@@ -1,6 +1,6 @@
 # The comparison on realistic logs
 
-[performance.md](../../docs/performance.md) has the method and the table. The geometric mean against the faster database went from about 0.7 to 1.66 and then
+[earlier-figures.md](earlier-figures.md) has the method and the table. The geometric mean against the faster database went from about 0.7 to 1.66 and then
 2.72. The first figure is from a busy machine, and the second from a run with a cold cache of the logs.
 
 ## The misses
