@@ -29,12 +29,14 @@ mod fanout;
 mod fuzzing;
 #[cfg(test)]
 mod golden;
+mod job_timing;
 mod leaf;
 mod liveness;
 mod membership;
 mod operators;
 mod registry;
 mod resources;
+mod round_durations;
 mod round_timing;
 mod service;
 mod session;
@@ -44,5 +46,5 @@ pub use config::{AgentConfig, Limits, Metrics};
 #[cfg(fuzzing)]
 pub use fuzzing::decode_every_message;
 pub use membership::AgentStatus;
-pub use round_timing::RoundDurations;
+pub use round_durations::RoundDurations;
 pub use service::{UNCONFIRMED_INVENTORY_MESSAGE, run_agent, run_agent_on, run_embedded_agent};

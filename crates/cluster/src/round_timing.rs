@@ -1,47 +1,14 @@
-//! The latency histogram and the tracing span of each round that this agent coordinates.
+//! Times each round that this agent coordinates, for its tracing span and the latency histogram.
 
+use crate::round_durations::{RoundDurations, get_round_name};
 use crate::session::Session;
 use insitu_model::coverage::Round;
 use insitu_protocol::NodeIndex;
-use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use std::fmt::Debug;
 use std::time::Duration;
 use tokio::time::Instant;
 
 const MAX_RECORDED_NODES: usize = 16;
-const FIRST_BUCKET_SECONDS: f64 = 0.001;
-/// Each bucket is twice as wide as the last, so the bounds end at 65.536 s.
-const BUCKET_COUNT: u16 = 17;
-
-/// In seconds, with the label `round`.
-#[derive(Debug)]
-pub struct RoundDurations(pub Family<[(&'static str, &'static str); 1], Histogram>);
-
-impl Default for RoundDurations {
-    fn default() -> RoundDurations {
-        let durations = RoundDurations(Family::new_with_constructor(|| {
-            Histogram::new(exponential_buckets(FIRST_BUCKET_SECONDS, 2.0, BUCKET_COUNT))
-        }));
-        // A series that first appears with an observation loses it in a rate.
-        for round in [Round::Count, Round::Join, Round::Fetch] {
-            drop(
-                durations
-                    .0
-                    .get_or_create(&[("round", get_round_name(round))]),
-            );
-        }
-        durations
-    }
-}
-
-fn get_round_name(round: Round) -> &'static str {
-    match round {
-        Round::Count => "count",
-        Round::Join => "join",
-        Round::Fetch => "fetch",
-    }
-}
 
 /// Its span closes when it is dropped. The span of a cancelled round has no `elapsed_ms`.
 pub(crate) struct RoundTimer {

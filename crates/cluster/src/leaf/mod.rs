@@ -55,7 +55,7 @@ pub(crate) use selections::ENCODED_TUPLE_BYTES;
 pub(crate) use slicer::Slicing;
 pub(crate) use trace_lines::TraceSet;
 
-use crate::call_timing::{JobTimer, JobTimes};
+use crate::job_timing::{JobTimer, JobTimes};
 use crate::resources::Resources;
 use insitu_join::get_step_scans;
 use insitu_memory::Rank;

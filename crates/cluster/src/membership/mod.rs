@@ -7,8 +7,10 @@ mod clocks;
 mod gossip;
 mod notices;
 mod spreading;
+mod status;
 
 pub(crate) use gossip::Exchange;
+pub use status::AgentStatus;
 
 use crate::registry::RegistryState;
 use crate::resources::find_node;
@@ -22,30 +24,11 @@ use insitu_trust::{Inventory, Verifier, is_roster_serial};
 use notices::Finding;
 use parking_lot::Mutex;
 use spreading::Spreading;
+use status::{REPORT_VALIDITY, is_recent};
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::sync::Arc;
 use tokio::sync::Notify;
 use tokio::time::Instant;
-use tokio_util::sync::CancellationToken;
-
-/// How long something that a peer reported holds. It exceeds two ping periods.
-const REPORT_VALIDITY: Duration = Duration::from_secs(35);
-
-/// What an agent tells the program that runs it.
-#[derive(Debug, Default)]
-pub struct AgentStatus {
-    /// Cancelled once the other nodes have this agent's inventory, or the wait for that has timed out.
-    pub joined: CancellationToken,
-    /// Cancelled once this agent has the inventories of its peers, or the wait for them has timed out.
-    pub synchronized: CancellationToken,
-    /// Cancelled once every later `complete` result lists this node, or there is a `refusal`. Only registrars delay it.
-    pub admitted: CancellationToken,
-    /// Why the registrars do not admit this node.
-    pub refusal: OnceLock<String>,
-    /// When a peer last reported that this node's address leads to another process.
-    last_clone_report: Mutex<Option<Instant>>,
-}
 
 pub(crate) struct Membership {
     node: String,
@@ -97,22 +80,11 @@ struct PongRecord {
     has_clone_report: bool,
 }
 
-impl AgentStatus {
-    /// Whether this node's address leads to another process, so that no query reads this one's logs.
-    pub fn is_clone(&self) -> bool {
-        self.last_clone_report.lock().is_some_and(is_recent)
-    }
-}
-
 fn import_inventory(verifier: &dyn Verifier, changed: &Notify, signed_inventory: &[u8]) {
     match verifier.import_inventory(signed_inventory) {
         Ok(()) => changed.notify_one(),
         Err(error) => tracing::warn!(%error, "cannot adopt an inventory"),
     }
-}
-
-fn is_recent(time: Instant) -> bool {
-    time.elapsed() < REPORT_VALIDITY
 }
 
 impl Membership {

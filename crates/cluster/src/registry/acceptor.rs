@@ -6,22 +6,11 @@ use insitu_protocol::registry::{BallotState, RegistryResponse};
 use insitu_protocol::runtime::JobKind;
 use insitu_trust::{Ballot, Batch, Decision, Roster, TrustError, Visibility, write_atomically};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-use tokio::sync::{Mutex, OwnedMutexGuard};
+use std::sync::atomic::Ordering::SeqCst;
+use tokio::sync::OwnedMutexGuard;
 use tokio::time::timeout;
-use tokio_util::sync::CancellationToken;
 
 const BALLOT_FILE_NAME: &str = "registrar-ballot";
-
-#[derive(Default)]
-pub(super) struct Acceptor {
-    pub state: Arc<Mutex<BallotState>>,
-    /// Cancelled once `state` has what the disk had.
-    pub loaded: CancellationToken,
-    /// Set while the node is a registrar that has recovered.
-    pub is_active: AtomicBool,
-    pub required_serial: AtomicU64,
-}
 
 impl Context {
     pub(super) fn is_active(&self) -> bool {

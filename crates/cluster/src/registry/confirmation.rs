@@ -4,6 +4,7 @@
 //! newer one after the query began. The two majorities share a registrar, so no clock is involved.
 
 use super::Context;
+use super::state::Availability;
 use crate::resources::Resources;
 use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, StreamExt};
@@ -19,17 +20,6 @@ const MAX_ATTEMPTS: usize = 4;
 const FIRST_ROSTER_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBE_DELAY: Duration = Duration::from_millis(50);
-
-/// How the last confirmation has ended.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub(super) enum Availability {
-    #[default]
-    Confirmed,
-    /// The registrars have failed at once, so asking again costs a query little.
-    Refusing,
-    /// Queries do not wait for them, until a probe gets an answer.
-    Silent,
-}
 
 pub(crate) struct QueryCheck {
     /// The query must run as one that may lack nodes.

@@ -8,6 +8,7 @@
 //! | `updates` | Announces each change along the grid, and pulls those that a node lacks |
 //! | `member` | Joins, returns after a termination, and renews the certificate |
 //! | `server` | Checks who may ask what |
+//! | `state` | What those keep in memory |
 
 mod acceptor;
 mod confirmation;
@@ -15,10 +16,12 @@ mod member;
 mod proposer;
 mod recovery;
 mod server;
+mod state;
 mod updates;
 
 pub(crate) use confirmation::{QueryCheck, start_query_check};
 pub(crate) use server::serve_registry_request;
+pub(crate) use state::RegistryState;
 
 use crate::resources::Resources;
 use futures::future::{BoxFuture, join3};
@@ -27,31 +30,12 @@ use insitu_protocol::WireError;
 use insitu_protocol::registry::{RegistryRequest, RegistryResponse, send_registry_request};
 use insitu_protocol::runtime::{JobKind, run_blocking};
 use insitu_trust::{FIRST_ROSTER_SERIAL, Inventory, TrustError, TrustStore, Verifier};
-use parking_lot::Mutex;
-use std::collections::BTreeSet;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::watch;
 use tokio::time::Instant;
 
 /// The votes of one majority must all arrive within this time. A starting registrar relies on that.
 const PHASE_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// What one agent keeps in memory about the registrars, and as one.
-#[derive(Default)]
-pub(crate) struct RegistryState {
-    acceptor: acceptor::Acceptor,
-    submissions: proposer::Submissions,
-    snapshot_permits: server::SnapshotPermits,
-    availability: Mutex<confirmation::Availability>,
-    /// When a query first met an inventory with registrars, and no roster yet.
-    first_roster_wait: OnceLock<Instant>,
-    /// The registrars with stored state that have had no newer inventory since the agent's start.
-    pub compared_registrars: Mutex<BTreeSet<String>>,
-    pub pulls: updates::Pulls,
-    /// Changes with the inventory or the charter.
-    changes: Arc<watch::Sender<()>>,
-}
 
 /// An agent with a [`TrustStore`].
 #[derive(Clone)]

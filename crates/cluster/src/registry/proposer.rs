@@ -2,15 +2,14 @@
 //!
 //! There is no leader. Senders try the registrars in the same order, so two rarely compete.
 
+use super::state::Submission;
 use super::{Context, PHASE_TIMEOUT};
 use futures::StreamExt;
 use insitu_protocol::registry::{RegistryRequest, RegistryResponse};
 use insitu_protocol::runtime::{JobKind, run_until};
-use insitu_trust::{Ballot, Batch, Commit, Inventory, Proposal, TrustError, count_majority};
-use parking_lot::Mutex;
-use std::collections::VecDeque;
+use insitu_trust::{Ballot, Batch, Commit, Inventory, Proposal, count_majority};
 use std::time::Duration;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
 /// Between a commit and its requirement. Coordinators get the change meanwhile, so that no query has to start again.
@@ -21,18 +20,6 @@ const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_BACKOFF_MS: u64 = 200;
 const MAX_BATCH_LENGTH: usize = 256;
 const MAX_QUEUE_LENGTH: usize = 16_384;
-
-#[derive(Default)]
-pub(super) struct Submissions {
-    queue: Mutex<VecDeque<Submission>>,
-    added: Notify,
-}
-
-struct Submission {
-    proposal: Proposal,
-    /// Gets the serial number of a roster in which the proposal holds.
-    result: oneshot::Sender<Result<u64, TrustError>>,
-}
 
 impl Context {
     pub(super) async fn answer_submission(&self, proposal: Proposal) -> RegistryResponse {

@@ -10,19 +10,7 @@ use insitu_protocol::runtime::{JobKind, run_with};
 use insitu_transport::Peer;
 use insitu_trust::{CertificateChain, Proposal, PublicKey, TrustError, TrustStore, Verifier};
 use std::sync::Arc;
-use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
-
-/// When a large group scales, each of its machines asks for the whole roster, which takes a thread and megabytes.
-const MAX_CONCURRENT_SNAPSHOTS: usize = 8;
-
-pub(super) struct SnapshotPermits(Semaphore);
-
-impl Default for SnapshotPermits {
-    fn default() -> Self {
-        SnapshotPermits(Semaphore::new(MAX_CONCURRENT_SNAPSHOTS))
-    }
-}
 
 pub(crate) async fn serve_registry_request(
     resources: &Arc<Resources>,

@@ -9,7 +9,6 @@ use insitu_protocol::registry::{RegistryRequest, RegistryResponse};
 use insitu_protocol::runtime::{JobKind, run_until};
 use insitu_trust::{Inventory, Node, Verifier};
 use std::time::Duration;
-use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 
 /// How long a pull waits for an earlier one, whose source may be silent.
@@ -19,19 +18,6 @@ const PULL_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a node waits for the announcement of a change that a ping has revealed.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_RELAY_ATTEMPTS: usize = 4;
-
-#[derive(Default)]
-pub(crate) struct Pulls {
-    running: Mutex<()>,
-    /// The last peer that had a newer roster, and its serial number.
-    requested: watch::Sender<(String, u64)>,
-}
-
-impl Pulls {
-    pub fn request_pull(&self, peer: &str, serial: u64) {
-        self.requested.send_replace((peer.to_owned(), serial));
-    }
-}
 
 impl Context {
     pub(super) async fn pull_requested_updates(&self) {

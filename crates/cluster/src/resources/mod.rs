@@ -8,6 +8,7 @@ pub(crate) mod clock_steps;
 pub(crate) mod file_lists;
 pub(crate) mod followed_paths;
 pub(crate) mod followers;
+mod node_index;
 pub(crate) mod overload;
 mod pacer;
 pub(crate) mod page_shares;
@@ -20,6 +21,8 @@ pub(crate) mod store_calls;
 mod tuple_history;
 mod uptimes;
 pub(crate) mod used_queries;
+
+pub(crate) use node_index::find_node;
 
 use crate::config::AgentConfig;
 use crate::fanout::{Routes, Topology};
@@ -79,10 +82,6 @@ pub(crate) struct Resources {
     pub clock_history: Mutex<ClockHistory>,
     clock_steps: Mutex<ClockSteps>,
     pub shutdown: CancellationToken,
-}
-
-pub(crate) fn find_node(inventory: &Inventory, name: &str) -> Option<NodeIndex> {
-    inventory.find_index(name).map(|index| index as NodeIndex)
 }
 
 impl Resources {

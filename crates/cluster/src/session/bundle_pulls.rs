@@ -3,6 +3,7 @@
 //! Each owner gets all updates from the start, so one that is late or stalled delays no other. It shares a call only if
 //! its targets are equal, with their tokens.
 
+use super::bundle_state::{BundlePull, BundlePulls};
 use crate::fanout::{Tree, Updates};
 use crate::leaf::{ENCODED_TUPLE_BYTES, Operator, encode_task};
 use crate::liveness::Contact;
@@ -14,7 +15,7 @@ use insitu_protocol::runtime::run_until;
 use insitu_protocol::timeouts::MAX_HEDGE_DELAY;
 use insitu_protocol::{Call, Task, Update, Usage, decode};
 use parking_lot::Mutex;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -23,25 +24,6 @@ use tokio_util::sync::CancellationToken;
 const MAX_BUNDLE_BYTES: u64 = 8 << 20;
 /// Further calls of one round are not shared.
 const MAX_PULLS_PER_ROUND: usize = 16;
-
-/// The calls that one relay has made for the bundles of a query's latest round on owners.
-#[derive(Default)]
-pub(crate) struct BundlePulls(Mutex<Vec<(Call, Weak<BundlePull>)>>);
-
-struct BundlePull {
-    state: Mutex<PullState>,
-    changed: Notify,
-    /// Cancelled once all readers have left before the last update.
-    abandoned: CancellationToken,
-    _reservation: Reservation,
-}
-
-#[derive(Default)]
-struct PullState {
-    updates: Vec<Update>,
-    is_finished: bool,
-    reader_count: usize,
-}
 
 /// One owner's position in a pull.
 struct Reader {

@@ -2,13 +2,14 @@
 
 pub(crate) mod access;
 mod bundle_pulls;
+mod bundle_state;
 pub(crate) mod table;
 
 use crate::fanout::{Topology, Tree};
 use crate::leaf::Leaf;
 use crate::resources::{Resources, find_node};
 use access::Access;
-use bundle_pulls::BundlePulls;
+use bundle_state::BundlePulls;
 use insitu_memory::{Purpose, Rank, Reservation};
 use insitu_model::coverage::GapReason;
 use insitu_model::request::Request;

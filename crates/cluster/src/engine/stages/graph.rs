@@ -2,9 +2,10 @@
 
 use super::estimates::{link_for_sample, select_sample};
 use super::joins::{JoinPage, count_candidates, join_selections};
-use super::selections::{Selections, count_tuples, prepare_join, select_within_budget};
+use super::selections::{Selections, count_tuples, prepare_join};
 use super::span_matches::join_with_spans;
 use super::traces::finish_count;
+use super::tuple_budget::select_within_budget;
 use crate::engine::pass::Pass;
 use insitu_join::choose_source_steps;
 use insitu_model::graph::MAX_EXACT_TRACES;

@@ -23,6 +23,7 @@ mod templates;
 mod timelines;
 mod top_groups;
 mod traces;
+mod tuple_budget;
 
 use super::pass::Pass;
 use super::plan::Stage;

@@ -2,7 +2,8 @@
 
 use super::estimates::estimate_count;
 use super::joins::{JoinPage, join_selections};
-use super::selections::{Selections, prepare_join, select_from_nodes, select_within_budget};
+use super::selections::{Selections, prepare_join, select_from_nodes};
+use super::tuple_budget::select_within_budget;
 use crate::engine::broad::{EarlyRevisions, EarlyStep, RangeSearch};
 use crate::engine::cut::CutRule;
 use crate::engine::pass::Pass;
