@@ -227,6 +227,27 @@ fn the_first_inputs_of_bugs_1246_and_1247_are_right_after_usual_lines_and_undeci
 }
 
 #[test]
+#[rustfmt::skip]
+fn the_own_id_beside_a_payloads_is_right_or_undecided_if_no_earlier_line_has_an_id() {
+    for (line, expected) in [
+        (r#"{"data":{"request_id":"OWN"},"response":{"headers":{"x-request-id":"OTHER"}}}"#, "OWN"),
+        (r#"{"metadata":{"request_id":"OWN","response":{"headers":{"x-request-id":"OTHER"}}}}"#, "OWN"),
+        (r#"{"event":{"requestId":"OTHER","headers":{"x-request-id":"OWN"}}}"#, "OWN"),
+        (r#"{"level":"error","requestID":"req_OTHER","requestId":"OWN"}"#, "OWN"),
+        (r#"{"reqId":"OWN","requestId":"7QX2M4K9ZB1T6W3E","retryable":true}"#, "OWN"),
+        (r#"TIME ERROR [OWN] app: answered {"title":"Bad","status":400,"traceId":"00-OTHER-SPAN-00"}"#, "OWN"),
+        (r#"TIME ERROR failed {"title":"Bad","status":400,"traceId":"00-TRACE-SPAN-00"} requestId=OWN traceId=TRACE"#, "TRACE+OWN"),
+        (r#"TIME INFO saved {"title":"a","status":1,"trace_id":"TRACE","request_id":"OWN"}"#, "TRACE+OWN"),
+    ] {
+        for head_count in [0, 3] {
+            let log = "{\"msg\":\"started\"}\n".repeat(head_count) + line;
+            let description = describe_last_event(&create_config(&[]), &log);
+            assert!(description.split(' ').any(|reading| reading == expected), "{log}: {description}");
+        }
+    }
+}
+
+#[test]
 fn a_slot_of_every_line_outranks_one_of_every_request() {
     let usual = r#"{"level":"info","reqId":"OWN"}"#;
     let with_sdk = |level| format!(r#"{{"level":"{level}","reqId":"OWN","requestId":"OTHER"}}"#);

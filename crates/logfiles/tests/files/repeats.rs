@@ -259,6 +259,27 @@ fn dated_copy_under_another_name_is_flagged_until_its_source_is_gone_or_differs(
 }
 
 #[test]
+fn dated_copy_under_another_name_is_flagged_after_only_it_or_its_source_is_compressed() {
+    for name in ["app.log", "incident.log"] {
+        let logs = LogDirectory::new();
+        write_old_file(&logs, "app.log", generate_lines(0..20));
+        let catalog = logs.open_catalog();
+        list_settled_ids(&logs, &catalog);
+        logs.copy("app.log", "incident.log");
+        assert_eq!(describe_count(&catalog), "2?");
+        let mut ids = list_ids(&catalog);
+        ids.sort();
+        logs.compress(name, &format!("{name}.1.gz"));
+        for _ in 0..2 {
+            assert_eq!(describe_count(&catalog), "2?", "{name}");
+        }
+        let mut later_ids = list_ids(&catalog);
+        later_ids.sort();
+        assert_eq!(later_ids, ids, "{name}");
+    }
+}
+
+#[test]
 fn undated_copy_under_another_name_is_flagged_if_its_source_grew_slowly_or_has_its_time() {
     for preserves_time in [false, true] {
         let (logs, catalog) = list_old_log("job.log");
