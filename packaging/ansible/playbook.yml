@@ -2,7 +2,7 @@
 # A host's name in Ansible's inventory must be its node's name. Run it again after `insitu node renew`.
 #
 #   ansible-playbook -i hosts packaging/ansible/playbook.yml \
-#       -e insitu_package=$PWD/dist/insitu_0.3.0_amd64.deb -e insitu_dir=$PWD/cluster
+#       -e insitu_package=$PWD/dist/insitu_0.4.0_amd64.deb -e insitu_dir=$PWD/cluster
 - name: Deploy the insitu agent
   hosts: all
   become: true
