@@ -164,7 +164,7 @@ impl SavedContent {
             since => format!("{:.0}", to_timestamp(since)),
         };
         scope.notices.push(format!(
-            "{} has only {} of the {} results of {} --limit {limit}, from {since} to {:.0}",
+            "{} has only saved events: {} of the {} results of {} --limit {limit}, from {since} to {:.0}",
             path.display(),
             summary.returned,
             summary.count.total,
