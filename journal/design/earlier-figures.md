@@ -492,3 +492,44 @@ In `print_broad_traffic`, each of 5 million traces has 18 or 19 events of `a` on
 | `{a} then {a}` | 2.9 / 0.5 | 11.9 / 0.9 | 2,053 / 10.1 |
 
 A result's `network_bytes` counts the same messages, except `End` and those of a relay or owner whose reply was discarded.
+
+## Parts
+
+The reference pages had these without a commit.
+
+### The parser
+
+Instructions per line for parsing alone, from memory, counted by `valgrind --tool=cachegrind` on up to 1.5 MB of each input.
+`cargo run --release -p insitu-formats --example throughput -- FILE` prints the same loop's speed in MB/s on your machine.
+
+| Input | Instructions per line |
+| --- | --- |
+| Generated JSON | 1,940 |
+| Generated logfmt | 2,070 |
+| Generated logfmt in Docker | 3,170 |
+| Generated Java text with `key=value` pairs | 2,440 |
+| Kafka's log4j text | 2,890 |
+| Postgres in syslog | 3,480 |
+| nginx access log | 5,820 |
+| Apache access log, with few similar lines | 9,640 |
+
+### Listing and reading files
+
+Queries share what they have derived from indexed files, unless their user is limited to access groups. A rare one-hour search takes 9 ms of CPU on an agent with 10 growing logs and 7,000 watched files, and 21 ms if they are plain.
+That includes about 3 ms as its own coordinator, and is the median of 100 searches on a busy machine.
+
+| Measure | Result |
+| --- | --- |
+| A full listing of 1 file; of 200 files | 12 µs; 0.44 ms |
+| Restart and first listing of 200 files, 169 of them gzip | 2 ms, one read of 223 KB, no log file opened |
+| Recording the checkpoints of 96 MB of wide JSON events (20 MB as gzip) | 0.34 to 0.40 s of CPU; 0.48% of the content |
+| Fetching a line from that file | 0.7 ms of CPU, and 88 KB in 6 reads |
+| Counting a literal in 1.87 GB of JSON (249 MB as gzip), on 8 threads; on 1 | 0.28 s; 2.3 s (`rg -z`, version 13: 11 to 15 s) |
+| Page cache left by a cold scan of 1 GB | Under 15 MB |
+
+Measured with `cargo run --release -p insitu-logfiles --example measure -- DIRECTORY` on a shared 32-core AMD EPYC virtual machine
+with ext4 and, but for the last row, a warm page cache.
+
+### Linked IDs
+
+A step that matches 5 million request IDs on 200 nodes moves about 380 MB, and under 5 MB into any agent.
