@@ -354,3 +354,24 @@ fn an_old_copy_without_the_trace_id_is_no_certain_repetition() {
     let traces = cluster.client.run_query(&query).unwrap().traces;
     assert_eq!(traces[2_999].certainty, Certainty::Possible);
 }
+
+#[test]
+#[should_panic(expected = "a copy in a numbered file is a certain repetition")]
+fn known_issue_1393_equal_record_in_two_numbered_files_is_no_certain_repetition() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let directory = logs.path().join("node");
+    std::fs::create_dir(&directory).unwrap();
+    let trace = "trace_id=4bf92f3577b34da6a3ce929d0e0e4736";
+    let error = format!("2024-03-05T10:00:00.100Z ERROR retrying {trace}\n");
+    let log = format!("2024-03-05T10:00:00.000Z INFO started {trace}\n{error}");
+    std::fs::write(directory.join("handler1.log"), log).unwrap();
+    std::fs::write(directory.join("handler2.log"), error).unwrap();
+    let cluster = start_cluster(logs.path());
+    let query = Query::traces("{retrying} times 2", ALL_TIME);
+    let count = cluster.client.run_query(&query).unwrap().summary.count;
+    assert_eq!(
+        count.certain, 0,
+        "a copy in a numbered file is a certain repetition"
+    );
+}
