@@ -52,8 +52,16 @@ pub const MAX_HEDGE_DELAY: Duration = from_millis(700);
 
 /// The silence after which other routes to a node are tried. A saturated host is often silent for less.
 pub const ROUTE_HEDGE_DELAY: Duration = from_millis(150);
-/// After a route has passed its check, a preferred one gets this long.
+/// A peer is *erratic* for [`ERRATIC_PERIOD`] after a ping has taken this much longer than usual.
+/// `journal/design/slow-hosts.md` has the measurements.
+pub const ERRATIC_PING_DELAY: Duration = from_millis(80);
+pub const ERRATIC_PERIOD: Duration = Duration::from_secs(60);
+/// Replaces [`ROUTE_HEDGE_DELAY`] for an erratic peer, whose host each check would delay further.
+pub const ERRATIC_HEDGE_DELAY: Duration = Duration::from_secs(4);
+/// After a route has passed its check, a preferred one gets as long as that took, and at least this.
 pub const ROUTE_PREFERENCE_DELAY: Duration = from_millis(5);
+/// How long the first routes to a silent node are checked before all peers are, where that makes connections.
+pub const WIDE_SEARCH_DELAY: Duration = from_millis(300);
 /// How long a node that has refused one route is awaited on the others.
 pub const REFUSAL_TIMEOUT: Duration = from_millis(400);
 pub const ROUTE_SEARCH_TIMEOUT: Duration = Duration::from_secs(2);

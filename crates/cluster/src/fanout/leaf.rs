@@ -1,7 +1,7 @@
 //! The branch of one node, whose logs no other node has.
 //!
 //! A relay returns a node that it does not reach to its caller. Only the root of a tree searches for another route, and
-//! only the root finds a node's network stalled.
+//! only the root finds a node's network stalled, unless the node is erratic.
 
 use super::link::{Signals, call_route};
 use super::route_search::{Search, SearchCause, SearchResult};
@@ -13,7 +13,7 @@ use futures::{StreamExt, stream};
 use insitu_model::coverage::GapReason;
 use insitu_protocol::runtime::{to_duration, to_micros};
 use insitu_protocol::timeouts::{
-    MAX_HEDGE_DELAY, MAX_LEAF_POLL_PERIOD, REFUSAL_TIMEOUT, ROUTE_HEDGE_DELAY,
+    ERRATIC_HEDGE_DELAY, MAX_HEDGE_DELAY, MAX_LEAF_POLL_PERIOD, REFUSAL_TIMEOUT, ROUTE_HEDGE_DELAY,
 };
 use insitu_protocol::watch::{Pacing, Signal, watch};
 use insitu_protocol::{Call, Liveness, NodeIndex, RouteFailure, Update};
@@ -89,7 +89,8 @@ pub(super) fn call_leaf(
         detour_count: 0,
         is_finished: false,
     };
-    let is_link_down = tree.host.get_peers().get_silence(node) >= leaf.get_hedge_delay();
+    let is_link_down =
+        tree.host.get_peers().get_silence(node) >= leaf.get_hedge_delay() && !leaf.is_kept();
     match (failure, tree.find_detour(node)) {
         (_, Some(detour)) => leaf.use_route(detour),
         (Some(failure), None) => {
@@ -105,15 +106,18 @@ pub(super) fn call_leaf(
         (None, None) => {
             let route = Route::new_direct(node);
             leaf.use_route(Detour { route, round_trip });
-            if is_link_down || tree.host.get_peers().is_stalled(node) && tree.is_root() {
+            if is_link_down
+                || tree.host.get_peers().is_stalled(node) && tree.is_root() && !leaf.is_kept()
+            {
                 leaf.start_search();
             }
         }
     }
-    stream::unfold(leaf, async |mut leaf| {
+    let first_update = leaf.report_repeated_refusal();
+    let updates = stream::unfold(leaf, async |mut leaf| {
         Some((leaf.receive_update().await?, leaf))
-    })
-    .boxed()
+    });
+    stream::iter(first_update).chain(updates).boxed()
 }
 
 fn create_silence(is_stalled: &Arc<AtomicBool>) -> Signals {
@@ -182,14 +186,16 @@ impl Leaf {
         if silence >= self.get_hedge_delay()
             && (silence >= late_delay + self.round_trip || !tree.has_many_late_nodes())
         {
-            if is_confirmed && self.route == Some(Route::new_direct(self.node)) {
+            let is_direct = self.route == Some(Route::new_direct(self.node));
+            if is_confirmed && is_direct {
                 peers.add_silence(self.node, silence);
             }
-            if !tree.is_root() {
+            let is_kept = is_direct && silence < ERRATIC_HEDGE_DELAY && self.is_kept();
+            if !is_kept && !tree.is_root() {
                 let failure = RouteFailure::Silent(to_micros(silence));
                 return Some(Update::from_returned(self.node, failure));
             }
-            if self.search.is_none() && silence >= self.next_search_silence {
+            if !is_kept && self.search.is_none() && silence >= self.next_search_silence {
                 self.next_search_silence = silence + self.get_hedge_delay();
                 self.start_search();
             }
@@ -197,12 +203,13 @@ impl Leaf {
         // A killed agent refuses every route, except those whose forwarder is itself silent.
         let refusal_timeout = REFUSAL_TIMEOUT + 3 * self.round_trip;
         if self.has_refusal && self.route.is_none() && silence >= refusal_timeout {
+            tree.host.get_routes().record_refusal(self.node);
             return Some(Update::from_lost([self.node], GapReason::Unreachable));
         }
         let stall_timeout = tree.host.get_stall_timeout();
         let liveness = self.update_liveness(Observation {
             silence,
-            known_silence: match tree.is_root()
+            known_silence: match (tree.is_root() || self.is_kept())
                 && peers.has_exceeded_timeout(self.node, stall_timeout)
             {
                 true => Duration::MAX,
@@ -232,7 +239,13 @@ impl Leaf {
         }
         self.has_refusal = true;
         self.abandon_route();
-        None
+        self.report_repeated_refusal()
+    }
+
+    /// An agent that has refused before is probably down, so only the final pass waits for the search.
+    fn report_repeated_refusal(&self) -> Option<Update> {
+        let is_repeated = self.has_refusal && self.tree.host.get_routes().has_refused(self.node);
+        is_repeated.then(|| Update::from_slow(self.node))
     }
 
     /// The route's packets are lost. That is a silence, so the node has the rest of its stall timeout on a new connection.
@@ -292,6 +305,12 @@ impl Leaf {
         self.round_trip = round_trip * self.call.count_round_trips();
         self.detector = Detector::new(self.tree.host.get_stall_timeout(), self.round_trip);
         self.disk_liveness = Liveness::Responsive;
+    }
+
+    /// Whether the node's silence is no reason to leave the direct route yet.
+    fn is_kept(&self) -> bool {
+        self.tree.is_erratic(self.node)
+            && self.tree.host.get_peers().get_silence(self.node) < ERRATIC_HEDGE_DELAY
     }
 
     /// The silence after which other routes are tried. It grows with the work that another route may have to repeat, up

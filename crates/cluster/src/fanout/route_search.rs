@@ -9,7 +9,8 @@ use futures::{FutureExt, StreamExt};
 use insitu_protocol::NodeIndex;
 use insitu_protocol::runtime::run_until;
 use insitu_protocol::timeouts::{
-    MAX_ROUND_TRIP, ROUTE_HEDGE_DELAY, ROUTE_PREFERENCE_DELAY, ROUTE_SEARCH_TIMEOUT,
+    ERRATIC_HEDGE_DELAY, MAX_ROUND_TRIP, ROUTE_HEDGE_DELAY, ROUTE_PREFERENCE_DELAY,
+    ROUTE_SEARCH_TIMEOUT,
 };
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -32,6 +33,14 @@ pub(super) type Search = Shared<BoxFuture<'static, SearchResult>>;
 pub(super) enum SearchCause {
     Refusal,
     Silence,
+}
+
+/// When a search checks all peers as forwarders, if its first routes have not answered.
+#[derive(Clone, Copy)]
+pub(super) enum Widening {
+    After(Duration),
+    /// The sweep does that if they stay silent for [`ERRATIC_HEDGE_DELAY`].
+    Deferred,
 }
 
 /// The routes that a search starts with, each list in order of preference.
@@ -72,6 +81,7 @@ pub(super) fn search_route(
     checker: Arc<dyn RouteChecker>,
     first_routes: FirstRoutes,
     cause: SearchCause,
+    widening: Widening,
 ) -> Search {
     let usual_route = first_routes.grid_routes[0];
     let node = usual_route.node;
@@ -88,8 +98,12 @@ pub(super) fn search_route(
     checker.spawn_search(Box::pin(async move {
         let mut checks = Checks::new(&own_checker, node);
         checks.start_first_checks(&first_routes, has_mass_failure.then_some(cause));
-        let search = checks.find_route(&first_routes.other_routes);
-        let result = timeout(ROUTE_SEARCH_TIMEOUT, search).await;
+        let search = checks.find_route(&first_routes.other_routes, widening);
+        let duration = match widening {
+            Widening::After(_) => ROUTE_SEARCH_TIMEOUT,
+            Widening::Deferred => ERRATIC_HEDGE_DELAY,
+        };
+        let result = timeout(duration, search).await;
         let result = result.unwrap_or(SearchResult::Silent);
         let routes = own_checker.get_routes();
         routes.searches.lock().remove(&node);
@@ -105,11 +119,20 @@ pub(super) fn search_route(
                 }
             }
             SearchResult::Refused => routes.record_refused_search(node),
+            SearchResult::Silent if routes.is_wide_search_due(node) => {
+                defer_node(&own_checker, node);
+            }
             SearchResult::Silent => {}
         }
         sender.send(result).ok();
     }));
     search
+}
+
+fn defer_node(checker: &Arc<dyn RouteChecker>, node: NodeIndex) {
+    if checker.get_routes().defer_node(node) {
+        checker.spawn_search(sweep_deferred_nodes(checker.clone()).boxed());
+    }
 }
 
 /// A route's index in [`Checks::routes`], and its round trip.
@@ -154,8 +177,12 @@ impl<'a> Checks<'a> {
         self.check_proven_forwarders();
     }
 
-    async fn find_route(mut self, other_routes: &[Route]) -> SearchResult {
-        let mut answer = self.wait_for_answer(ROUTE_HEDGE_DELAY / 2).await;
+    async fn find_route(mut self, other_routes: &[Route], widening: Widening) -> SearchResult {
+        let delay = match widening {
+            Widening::After(delay) => delay,
+            Widening::Deferred => Duration::MAX,
+        };
+        let mut answer = self.wait_for_answer(delay).await;
         if answer.is_none() && self.checker.get_routes().is_wide_search_due(self.node) {
             answer = self.check_all_peers(other_routes).await;
         }
@@ -169,6 +196,7 @@ impl<'a> Checks<'a> {
             };
         };
         // After a pause of the node all routes answer at once, and the fastest is no better than the usual one.
+        let preference_delay = round_trip.clamp(ROUTE_PREFERENCE_DELAY, ROUTE_HEDGE_DELAY);
         let find_preferred = async {
             while self.pending.first().is_some_and(|&first| first < index)
                 && let Some(answer) = self.receive_answer().await
@@ -176,7 +204,7 @@ impl<'a> Checks<'a> {
                 (index, round_trip) = answer.min((index, round_trip));
             }
         };
-        run_until(find_preferred, sleep(ROUTE_PREFERENCE_DELAY)).await;
+        run_until(find_preferred, sleep(preference_delay)).await;
         SearchResult::Found(Detour {
             route: self.routes[index],
             round_trip: round_trip.min(MAX_ROUND_TRIP),
@@ -203,10 +231,7 @@ impl<'a> Checks<'a> {
                     () = changed => {}
                 },
                 Admission::BudgetExhausted => {
-                    if routes.defer_node(self.node) {
-                        let sweep = sweep_deferred_nodes(self.checker.clone());
-                        self.checker.spawn_search(sweep.boxed());
-                    }
+                    defer_node(self.checker, self.node);
                     return None;
                 }
             }

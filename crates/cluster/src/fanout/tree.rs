@@ -5,7 +5,7 @@ use super::keepalive::{KEEPALIVE_CALL_NUMBER, answer_for_linked_nodes};
 use super::leaf::call_leaf;
 use super::link::Link;
 use super::role::{Role, call_role};
-use super::route_search::{FirstRoutes, Search, SearchCause, search_route};
+use super::route_search::{FirstRoutes, Search, SearchCause, Widening, search_route};
 use super::routes::Detour;
 use super::topology::Subtree;
 use super::{Host, Route, Topology, Updates};
@@ -14,7 +14,7 @@ use futures::StreamExt;
 use futures::stream::{self, SelectAll};
 use insitu_model::coverage::GapReason;
 use insitu_protocol::runtime::to_micros;
-use insitu_protocol::timeouts::MIN_POLL_PERIOD;
+use insitu_protocol::timeouts::{MIN_POLL_PERIOD, ROUTE_HEDGE_DELAY, WIDE_SEARCH_DELAY};
 use insitu_protocol::{Call, CallMode, Frame, Liveness, NodeIndex, RouteFailure, Target, Update};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -313,10 +313,18 @@ impl Tree {
         self.are_many_late(self.late_nodes.lock().len())
     }
 
-    /// Never in a fleet whose nodes are all peers, where a search makes no connection.
     fn are_many_late(&self, late_count: usize) -> bool {
-        late_count > MAX_ISOLATED_LATE_NODES
-            && self.topology.get_node_count() > MAX_FLAT_NODE_COUNT as usize
+        late_count > MAX_ISOLATED_LATE_NODES && self.has_costly_searches()
+    }
+
+    /// Whether a direct call to `node` is kept through silences that would make another one search for a route.
+    pub(super) fn is_erratic(&self, node: NodeIndex) -> bool {
+        self.has_costly_searches() && self.host.get_peers().is_erratic(node)
+    }
+
+    /// In a fleet whose nodes are all peers, a search makes no connection.
+    fn has_costly_searches(&self) -> bool {
+        self.topology.get_node_count() > MAX_FLAT_NODE_COUNT as usize
     }
 
     pub(super) fn search_route(&self, node: NodeIndex, cause: SearchCause) -> Search {
@@ -327,7 +335,17 @@ impl Tree {
             host.get_coordinator(),
             node,
         );
-        search_route(host.get_route_checker(), routes, cause)
+        // Each check reaches a host that is only late, which delays it further and so starts more searches.
+        let widening = match cause {
+            SearchCause::Silence if self.has_costly_searches() => {
+                match host.get_peers().has_erratic_peer() {
+                    true => Widening::Deferred,
+                    false => Widening::After(WIDE_SEARCH_DELAY),
+                }
+            }
+            _ => Widening::After(ROUTE_HEDGE_DELAY / 2),
+        };
+        search_route(host.get_route_checker(), routes, cause, widening)
     }
 
     /// The measured round trip to `node`, or else one that follows from those to peers. Zero if none has answered a ping.

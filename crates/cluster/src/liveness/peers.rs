@@ -6,7 +6,8 @@
 
 use crate::config::Metrics;
 use insitu_protocol::timeouts::{
-    MAX_ROUND_TRIP, MAX_STALL_CREDIT, MIN_POLL_PERIOD, SLOW_LINK_DELAY,
+    ERRATIC_PERIOD, ERRATIC_PING_DELAY, MAX_ROUND_TRIP, MAX_STALL_CREDIT, MIN_POLL_PERIOD,
+    SLOW_LINK_DELAY,
 };
 use insitu_protocol::{End, NodeIndex, Pong};
 use parking_lot::Mutex;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 /// A pause of either node lengthens one ping, and a slow link all of them.
 const ROUND_TRIP_SAMPLE_COUNT: usize = 3;
@@ -46,6 +48,8 @@ struct PeerState {
     silence: Duration,
     /// Of the latest pings.
     round_trips: VecDeque<Duration>,
+    /// See [`ERRATIC_PING_DELAY`].
+    last_late_pong: Option<Instant>,
     /// See [`Pong::host_load`].
     host_load: u32,
     /// See [`Pong::accepts_leases`].
@@ -55,6 +59,10 @@ struct PeerState {
 }
 
 impl PeerState {
+    fn is_erratic(&self) -> bool {
+        (self.last_late_pong).is_some_and(|time| time.elapsed() < ERRATIC_PERIOD)
+    }
+
     fn get_round_trip(&self) -> Duration {
         self.round_trips.iter().min().copied().unwrap_or_default()
     }
@@ -129,6 +137,11 @@ impl Peers {
         if let Some(state) = self.states.lock().get_mut(&node) {
             state.host_load = pong.host_load;
             state.accepts_leases = pong.accepts_leases;
+            if !state.round_trips.is_empty()
+                && round_trip >= state.get_round_trip() + ERRATIC_PING_DELAY
+            {
+                state.last_late_pong = Some(Instant::now());
+            }
             let sample = round_trip.min(MAX_ROUND_TRIP);
             state.round_trips.truncate(ROUND_TRIP_SAMPLE_COUNT - 1);
             state.round_trips.push_front(sample);
@@ -171,6 +184,16 @@ impl Peers {
             .get(&node)
             .map_or(0, |state| state.host_load);
         self.is_excess_load(load)
+    }
+
+    /// Whether `node` is a peer whose silences are probably those of its host. See [`ERRATIC_PING_DELAY`].
+    pub fn is_erratic(&self, node: NodeIndex) -> bool {
+        let is_erratic = (self.states.lock().get(&node)).is_some_and(PeerState::is_erratic);
+        is_erratic || self.is_saturated(node)
+    }
+
+    pub fn has_erratic_peer(&self) -> bool {
+        self.states.lock().values().any(PeerState::is_erratic)
     }
 
     /// Like [`Peers::is_saturated`], for this node.

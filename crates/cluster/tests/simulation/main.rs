@@ -35,6 +35,7 @@ mod routes;
 mod runtime;
 mod scale;
 mod shuffle;
+mod slow_hosts;
 mod stalls;
 mod store;
 mod stragglers;

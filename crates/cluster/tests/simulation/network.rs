@@ -29,6 +29,8 @@ pub struct SwitchState {
     pub latency_ms: Range<u64>,
     /// The addresses whose messages take this much longer, and of which one in ten is sent again.
     pub lossy_links: BTreeMap<usize, Duration>,
+    /// By address.
+    pub slow_hosts: BTreeMap<usize, SlowHost>,
     /// The one-way time from one address to another, beyond `latency_ms`. If it is not zero, they are *far* apart.
     pub get_extra_latency: fn(usize, usize) -> Duration,
     /// The channels that were opened between far addresses.
@@ -51,6 +53,34 @@ pub struct SwitchState {
     /// Messages are held back while their sender's or their receiver's side is cut.
     cuts: BTreeSet<(usize, Direction)>,
     rng: StdRng,
+}
+
+/// A host that takes `message_duration` for each message that it sends or receives, one after another.
+pub struct SlowHost {
+    pub message_duration: Duration,
+    pub message_count: u64,
+    busy_until: Instant,
+}
+
+impl SlowHost {
+    pub fn new(message_duration: Duration) -> SlowHost {
+        SlowHost {
+            message_duration,
+            message_count: 0,
+            busy_until: Instant::now(),
+        }
+    }
+
+    pub fn pause(&mut self, duration: Duration) {
+        self.busy_until = self.busy_until.max(Instant::now()) + duration;
+    }
+
+    /// Returns the message's time in the host.
+    fn enqueue_message(&mut self) -> Duration {
+        self.message_count += 1;
+        self.busy_until = self.busy_until.max(Instant::now()) + self.message_duration;
+        self.busy_until - Instant::now()
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -101,6 +131,7 @@ impl Switch {
             listeners: BTreeMap::new(),
             latency_ms: 1..3,
             lossy_links: BTreeMap::new(),
+            slow_hosts: BTreeMap::new(),
             get_extra_latency: |_, _| Duration::ZERO,
             far_channel_count: 0,
             link_faults: BTreeMap::new(),
@@ -246,6 +277,11 @@ impl Pipe {
         arrival += (switch.get_extra_latency)(self.route.0, self.route.1);
         if let Some(&delay) = switch.lossy_links.get(&self.route.0) {
             arrival += delay + RETRANSMISSION_TIMEOUT * u32::from(switch.rng.random_bool(0.1));
+        }
+        for address in [self.route.0, self.route.1] {
+            if let Some(host) = switch.slow_hosts.get_mut(&address) {
+                arrival += host.enqueue_message();
+            }
         }
         let length = message.as_ref().map_or(0, Bytes::len);
         if message.is_some() && self.route.0 != CLIENT && self.route.1 != CLIENT {
