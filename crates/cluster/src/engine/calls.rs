@@ -215,6 +215,25 @@ impl Calls {
         blocks
     }
 
+    /// The kept replies to `task`, for any ranges and arguments.
+    pub fn list_kept_blocks(&self, task: &Task) -> impl Iterator<Item = &Block> {
+        let calls = self.calls.values().filter(|open| open.call.task == *task);
+        calls.flat_map(|open| open.blocks.iter().map(|(block, _)| block))
+    }
+
+    /// The nodes that owe a reply to `task`.
+    pub fn list_outstanding_nodes(&self, task: &Task) -> impl Iterator<Item = NodeIndex> {
+        let calls = self.calls.values().filter(|open| open.call.task == *task);
+        calls.flat_map(|open| {
+            let nodes = open.call.targets.iter().map(|target| target.node);
+            nodes.filter(|&node| {
+                self.nodes
+                    .list_outstanding(node)
+                    .any(|it| it == open.call.number)
+            })
+        })
+    }
+
     /// The number of the call in which `target` already owes a reply to the same request.
     pub fn find_outstanding(&self, mode: CallMode, task: &Task, target: &Target) -> Option<u32> {
         let mut numbers = self.nodes.list_outstanding(target.node);

@@ -107,6 +107,7 @@ impl Pass<'_> {
                 }
                 () = sleep_until(deadline) => {}
             }
+            self.advance_prefetch().await;
         }
         if self.aggregate_memory.is_exhausted() {
             merger.reply = Reply::default();

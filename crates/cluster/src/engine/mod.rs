@@ -22,6 +22,7 @@ mod owners;
 mod pass;
 mod plan;
 mod planner;
+mod prefetch;
 mod presence;
 mod rounds;
 mod sharing;

@@ -6,6 +6,7 @@ use super::cut::CutRule;
 use super::manifest::Manifest;
 use super::output::ResultWriter;
 use super::plan::{Decision, Plan};
+use super::prefetch::Prefetch;
 use crate::liveness::Contact;
 use crate::resources::aggregate_memory::AggregateMemory;
 use crate::resources::page_shares::PageShare;
@@ -71,6 +72,7 @@ pub(super) struct Pass<'a> {
     /// Of the timelines that the coordinator has stitched.
     pub undecided_lines: UndecidedLines,
     pub has_first_round: bool,
+    pub prefetch: Prefetch,
     /// See [`super::checks`].
     pub is_void: bool,
     /// See [`insitu_join::CopyEvidence`].
@@ -224,6 +226,7 @@ impl<'a> Pass<'a> {
             summary: SummaryDraft::default(),
             undecided_lines: UndecidedLines::default(),
             has_first_round: false,
+            prefetch: Prefetch::default(),
             is_void: false,
             copy_free_nodes: Vec::new(),
             logs_with_copies: Vec::new(),

@@ -5,6 +5,7 @@ use super::broad::is_long_window;
 use super::plan::{NodeScope, Plan, SemiJoinPlan, Shuffle, Stage};
 use crate::leaf::{ENCODED_TUPLE_BYTES, MAX_COORDINATOR_IDS};
 use crate::operators::select_tuples::NodeTuples;
+use crate::resources::tuple_history::NodeWeight;
 use insitu_model::causes::{Analysis, MAX_SAMPLE_SIZE};
 use insitu_model::request::{Operation, PlanOverrides, Request, SemiJoin};
 use insitu_protocol::NodeIndex;
@@ -50,6 +51,13 @@ const MIN_IDS_PER_LINK_SOURCE: u64 = 20;
 const FILTER_BYTES_PER_ID: f64 = 1.2;
 /// A filter must be this much smaller than a node's other tuples, which pays if at most a fifth of them pass.
 const MIN_SAVING_FACTOR: f64 = 1.25;
+/// The next query may have several times fewer matches than the last.
+const NEWEST_MATCHES_PER_WINNER: u64 = 4;
+/// The times of fewer winners vary too much.
+const MIN_NEWEST_WINNERS: u64 = 16;
+const MIN_NEWEST_DIVISOR: u64 = 3;
+/// A smaller part would save few bytes.
+const MAX_NEWEST_DIVISOR: u64 = 32;
 
 /// `now` is when the query has started.
 pub(super) fn plan_query(
@@ -198,6 +206,40 @@ pub(super) fn plan_inline_tuples(
 pub(super) fn is_worth_recording(weights: impl Iterator<Item = u64> + Clone) -> bool {
     weights.clone().max() > Some(MIN_INLINE_TUPLES)
         && weights.sum::<u64>() <= MAX_COORDINATOR_TUPLES
+}
+
+/// The entries of `selections` in the tuple history. `source` is from [`insitu_join::choose_source_steps`].
+pub(super) fn weigh_nodes(
+    selections: &[&NodeTuples],
+    (source_steps, source_count): (StepMask, u64),
+) -> Vec<NodeWeight> {
+    let total = selections.iter().map(|tuples| tuples.tuple_count).sum();
+    let source = Source {
+        tuple_count: source_count,
+        is_inline: false,
+    };
+    let weigh_node = |tuples: &&NodeTuples| NodeWeight {
+        node: tuples.node,
+        weight: tuples.get_weight(),
+        is_filtered: tuples.count_step_tuples(source_steps) == 0
+            && is_filter_worthwhile(
+                &PlanOverrides::default(),
+                total,
+                &source,
+                tuples.tuple_count,
+            ),
+    };
+    selections.iter().map(weigh_node).collect()
+}
+
+/// By what a node divides its tuples so that the newest part has `limit` winners, if the window has about `match_count`.
+/// Zero if that part is too large to be worth a semi-join.
+pub(super) fn plan_newest_divisor(match_count: u64, limit: u64) -> u64 {
+    let divisor = match_count / NEWEST_MATCHES_PER_WINNER / limit.max(MIN_NEWEST_WINNERS);
+    match divisor {
+        ..MIN_NEWEST_DIVISOR => 0,
+        _ => divisor.min(MAX_NEWEST_DIVISOR),
+    }
 }
 
 /// The tuples that each of the other regions than the coordinator's may send with its counts. If a region's fit, it takes

@@ -1,6 +1,7 @@
 //! Encodes a selection's tuples for their owners.
 
 use super::{Leaf, Selection};
+use bytes::Bytes;
 use insitu_join::presence::prefixes::{PrefixBits, shorten_set};
 use insitu_join::presence::{PresenceSpec, PresenceWriter};
 use insitu_join::{
@@ -13,9 +14,13 @@ use insitu_protocol::{Frame, FrameKind};
 use insitu_query::Micros;
 use insitu_query::pattern::StepMask;
 use parking_lot::Mutex;
+use std::cmp::Reverse;
+use std::num::NonZero;
 use std::ops::Range;
 
 const MIN_LONG_VALUE_BYTES: usize = 16;
+/// The start of the newest tuples is found among the times of one in this many.
+const TIME_SAMPLE_STEP: usize = 16;
 
 /// The fields of [`insitu_join::presence::PresenceSpec`] that a node does not know.
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +44,23 @@ impl Leaf {
             batches.lock().push(batch)
         });
         batches.into_inner()
+    }
+
+    /// About the newest of each `divisor` held tuples, for a single owner, and the time from which they are all.
+    pub fn encode_newest(&self, selection: &Selection, divisor: u64) -> (Micros, Vec<Bytes>) {
+        let runs = selection.held_runs.iter().flat_map(|(runs, _)| runs);
+        let sampled = (runs.clone()).flat_map(|run| run.tuples.iter().step_by(TIME_SAMPLE_STEP));
+        let mut times = Vec::from_iter(sampled.map(|tuple| Reverse(tuple.time)));
+        let since = match (times.len().checked_sub(1)).zip(NonZero::new(divisor as usize)) {
+            Some((last_index, divisor)) => times.select_nth_unstable(last_index / divisor).1.0,
+            None => Micros::MAX,
+        };
+        let batches = Mutex::new(Vec::new());
+        let emit = |_, batch: Vec<u8>| batches.lock().push(batch.into());
+        let writer = BatchWriter::new(1, 0..1, 0, &emit);
+        runs.for_each(|run| writer.push_run(&filter_run(run, |_, tuple| tuple.time >= since)));
+        writer.finish();
+        (since, batches.into_inner())
     }
 
     /// Emits the batches of `partitions`, with the selected tuples that have one of `steps`. Those that `presence`

@@ -57,6 +57,7 @@ pub(crate) use trace_lines::TraceSet;
 
 use crate::job_timing::{JobTimer, JobTimes};
 use crate::resources::Resources;
+use crate::resources::tuple_history::InlineShares;
 use insitu_join::get_step_scans;
 use insitu_memory::Rank;
 use insitu_model::aggregate::ValueKinds;
@@ -114,7 +115,7 @@ pub(crate) struct Leaf {
     pub links: link_state::LinkState,
     pub check: deferred_check::CheckState,
     /// On the coordinator: those of the first round, which is the same request in every pass.
-    pub inline_allowances: OnceLock<Vec<(NodeIndex, u64)>>,
+    pub inline_shares: OnceLock<InlineShares>,
     /// Of the aggregates so far.
     pub value_kinds: Mutex<ValueKinds>,
     pub partitions: tokio::sync::Mutex<PendingPass>,
@@ -177,7 +178,7 @@ impl Leaf {
             has_candidates: AtomicBool::new(false),
             links: link_state::LinkState::default(),
             check: deferred_check::CheckState::default(),
-            inline_allowances: OnceLock::new(),
+            inline_shares: OnceLock::new(),
             value_kinds: Mutex::default(),
             partitions: tokio::sync::Mutex::default(),
         }

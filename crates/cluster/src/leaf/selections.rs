@@ -59,6 +59,19 @@ impl Leaf {
         (self.selections.lock()).retain(|selection| !is_dropped(selection));
     }
 
+    /// Drops the tuples that `filtered` was made from if memory is short. Only a later pass with another filter needs
+    /// them, and it can select them again.
+    pub fn release_filter_source(&self, filtered: &Selection) {
+        let key = SelectionKey {
+            filter_hash: None,
+            ..filtered.key
+        };
+        let budget = self.resources.get_budget(Purpose::Retained);
+        if key.link_set.is_none() && !budget.has_spare_capacity(0) {
+            self.drop_selections(|other| other.key == key && other.keyless.get().is_none());
+        }
+    }
+
     fn find_selection(&self, key: SelectionKey, range: Window) -> Option<Arc<Selection>> {
         let mut selections = self.selections.lock();
         let index = selections

@@ -6,9 +6,11 @@ use crate::leaf::{
     ENCODED_TUPLE_BYTES, IdPartition, Leaf, NodeCall, Operator, Reply, SelectionKey,
     SemiJoinFilter, Slicing,
 };
+use bytes::Bytes;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_protocol::{Block, NodeIndex, tag_struct};
+use insitu_query::Micros;
 use insitu_query::ids::RankMask;
 use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
@@ -35,6 +37,11 @@ pub(crate) struct SelectTuples {
     pub max_region_tuples: u64,
     /// In increasing order of nodes. Each may send this many tuples with its reply, and near relays forward them.
     pub allowances: Vec<(NodeIndex, u64)>,
+    /// In increasing order of nodes. Each that has at least this many tuples will probably get a filter, so it uses its
+    /// allowance only for [`NodeTuples::newest`].
+    pub filtered_nodes: Vec<(NodeIndex, u64)>,
+    /// Those are one in this many of its tuples.
+    pub newest_divisor: u64,
     /// In a first round: a node may reply before it has checked its edited files. See `engine::checks`.
     pub may_defer_check: bool,
 }
@@ -46,6 +53,8 @@ tag_struct!(SelectTuples {
     5: max_relayed_tuples,
     6: max_region_tuples,
     7: allowances,
+    8: filtered_nodes,
+    9: newest_divisor,
     20: may_defer_check,
 });
 
@@ -72,6 +81,8 @@ pub(crate) struct NodeTuples {
     pub is_copy_free: bool,
     /// What that has found otherwise. If it is empty, any log may have copies.
     pub logs_with_copies: Vec<u32>,
+    /// Only for predicting the winners, so a relay of 0.3.0 may drop them. See [`SelectTuples::filtered_nodes`].
+    pub newest: Option<NewestTuples>,
 }
 tag_struct!(NodeTuples {
     1: node,
@@ -86,6 +97,18 @@ tag_struct!(NodeTuples {
     10: group_bytes,
     11: is_copy_free,
     12: logs_with_copies,
+    13: newest,
+});
+
+/// A node's tuples from `since` on.
+#[derive(Clone, Debug)]
+pub(crate) struct NewestTuples {
+    pub since: Micros,
+    pub batches: Vec<Bytes>,
+}
+tag_struct!(NewestTuples {
+    1: since,
+    2: batches
 });
 
 impl NodeTuples {
@@ -130,8 +153,16 @@ impl SelectTuples {
             max_relayed_tuples,
             max_region_tuples,
             allowances: Vec::new(),
+            filtered_nodes: Vec::new(),
+            newest_divisor: 0,
             may_defer_check: false,
         }
+    }
+
+    fn expects_filter(&self, tuples: &NodeTuples) -> bool {
+        (self.filtered_nodes)
+            .binary_search_by_key(&tuples.node, |&(node, _)| node)
+            .is_ok_and(|index| tuples.get_weight() >= self.filtered_nodes[index].1)
     }
 
     fn is_within_allowance(&self, tuples: &NodeTuples) -> bool {
@@ -248,9 +279,15 @@ pub(super) fn select_tuples(
         group_bytes: selection.group_bytes,
         is_copy_free: false,
         logs_with_copies: Vec::new(),
+        newest: None,
     };
     let is_small = tuples.get_weight() <= operator.max_inline_tuples;
-    let is_inline = (is_small || operator.is_within_allowance(&tuples)) && selection.is_held();
+    let is_allowed = (is_small || operator.is_within_allowance(&tuples)) && selection.is_held();
+    if is_allowed && !is_small && operator.expects_filter(&tuples) {
+        let (since, batches) = leaf.encode_newest(&selection, operator.newest_divisor);
+        tuples.newest = Some(NewestTuples { since, batches });
+    }
+    let is_inline = is_allowed && tuples.newest.is_none();
     if is_inline {
         tuples.is_inline = true;
         reply.frames = leaf.encode_steps(&selection, StepMask::MAX);
@@ -280,6 +317,9 @@ pub(super) fn select_tuples(
     // No later round needs these tuples, and the query may stay open for long.
     if is_inline && !is_small && tuples.keyless_ranks == 0 && tuples.group_bytes == 0 {
         leaf.drop_selections(|other| std::ptr::eq(other, &*selection));
+    }
+    if is_inline && operator.filter.is_some() {
+        leaf.release_filter_source(&selection);
     }
     reply.output.push(tuples);
     Ok(reply)

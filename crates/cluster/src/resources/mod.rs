@@ -18,7 +18,7 @@ pub(crate) mod served_queries;
 mod services;
 mod slow_calls;
 pub(crate) mod store_calls;
-mod tuple_history;
+pub(crate) mod tuple_history;
 mod uptimes;
 pub(crate) mod used_queries;
 

@@ -25,6 +25,7 @@ mod operations;
 mod outages;
 mod pages;
 mod pool_fleet;
+mod prefetch;
 mod random_churn;
 mod random_faults;
 mod random_membership;

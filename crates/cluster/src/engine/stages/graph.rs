@@ -22,7 +22,7 @@ pub(super) async fn build_graph(pass: &mut Pass<'_>) {
     let Some(pattern) = pass.session.leaf.statement.get_pattern() else {
         return;
     };
-    let counted = count_tuples(pass).await;
+    let counted = count_tuples(pass, pattern).await;
     pass.manifest.require_all_nodes();
     let step_counts = counted.count_steps(pattern);
     let (selections, page) = match join_sample(pass, pattern, &counted).await {

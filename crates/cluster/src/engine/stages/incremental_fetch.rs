@@ -6,6 +6,7 @@
 use super::members::{Members, find_members};
 use super::timelines::PAGE_BYTES;
 use crate::engine::pass::Pass;
+use crate::engine::prefetch::Prefetch;
 use crate::leaf::{Reply, ReplyMerger};
 use crate::operators::fetch_traces::{FetchTraces, FetchedLines};
 use insitu_join::links::{LinkGraph, Member};
@@ -37,10 +38,15 @@ struct FetchRequest {
 
 impl<'f> IncrementalFetch<'f> {
     pub fn new(
-        pass: &Pass<'_>,
+        pass: &mut Pass<'_>,
         fingerprints: &'f [u64],
         build_operator: &'f (dyn Fn(&[u64]) -> FetchTraces + Sync),
     ) -> Self {
+        // The replies to a wrong prediction have the lines of most winners.
+        if pass.prefetch.fingerprints != fingerprints {
+            let predicted = std::mem::take(&mut pass.prefetch).fingerprints;
+            (pass.context.fetched_sets.lock()).extend((!predicted.is_empty()).then_some(predicted));
+        }
         let operator = FetchTraces {
             max_bytes: PAGE_BYTES,
             ..build_operator(fingerprints)
@@ -57,13 +63,8 @@ impl<'f> IncrementalFetch<'f> {
     /// Runs the link rounds, and meanwhile the fetch on the nodes that they cannot concern. `graph` has the links that
     /// are already known.
     pub async fn find_members(&mut self, pass: &mut Pass<'_>, graph: &LinkGraph) -> Members {
-        let linked_ranks = pass.manifest.get_id_presence().get_linked_ranks();
-        if linked_ranks != 0 {
-            let presences = pass.manifest.list_id_presences().into_iter();
-            let linked =
-                presences.filter(|(_, presence)| presence.primary_ranks & linked_ranks != 0);
-            let linked_nodes =
-                &BTreeSet::from_iter(linked.map(|(node, _)| node)) & &self.unplanned_nodes;
+        if pass.manifest.get_id_presence().get_linked_ranks() != 0 {
+            let linked_nodes = &list_linked_nodes(pass) & &self.unplanned_nodes;
             let other_nodes = &self.unplanned_nodes - &linked_nodes;
             self.unplanned_nodes = linked_nodes;
             self.plan_requests(pass, &Members::default(), other_nodes);
@@ -80,6 +81,7 @@ impl<'f> IncrementalFetch<'f> {
         if !pass.has_first_round {
             return pass.scan((self.build_operator)(self.fingerprints)).await;
         }
+        pass.prefetch = Prefetch::default();
         let nodes = std::mem::take(&mut self.unplanned_nodes);
         self.plan_requests(pass, members, nodes);
         if self.requests.len() > 1 {
@@ -203,6 +205,14 @@ impl<'f> IncrementalFetch<'f> {
             });
         }
     }
+}
+
+/// The live nodes that may have events which a link leads to.
+pub(super) fn list_linked_nodes(pass: &Pass<'_>) -> BTreeSet<NodeIndex> {
+    let linked_ranks = pass.manifest.get_id_presence().get_linked_ranks();
+    let presences = pass.manifest.list_id_presences().into_iter();
+    let linked = presences.filter(|(_, presence)| presence.primary_ranks & linked_ranks != 0);
+    linked.map(|(node, _)| node).collect()
 }
 
 fn is_oversized(block: &Block) -> bool {

@@ -18,12 +18,12 @@ use crate::round_timing::RoundTimer;
 use insitu_join::Clocks;
 use insitu_join::presence::has_exact_times;
 use insitu_join::{JoinResult, Winner};
-use insitu_memory::Reservation;
+use insitu_memory::{Purpose, Reservation};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::graph::Edges;
-use insitu_protocol::NodeIndex;
 use insitu_protocol::runtime::{run_until, run_with};
 use insitu_protocol::timelines::Matcher;
+use insitu_protocol::{Frame, FrameKind, NodeIndex};
 use insitu_query::Micros;
 use insitu_query::pattern::{Pattern, StepMask};
 use insitu_query::time::Window;
@@ -311,6 +311,34 @@ fn build_join(pass: &Pass<'_>, selections: &Selections, bounds: PageBounds) -> J
         limit: bounds.limit,
         max_match_time: bounds.max_rank,
     }
+}
+
+/// The `limit` winners among the inline and the newest tuples of `selections`. `None` if the join would have to wait for memory.
+pub(super) async fn join_newest_tuples(
+    pass: &mut Pass<'_>,
+    selections: &Selections,
+    limit: u64,
+) -> Option<Vec<Winner>> {
+    let mut batches = selections.batches.clone();
+    for tuples in selections.by_node.values() {
+        let newest = tuples.newest.iter().flat_map(|newest| &newest.batches);
+        batches.extend(newest.map(|it| Frame::new(tuples.node, FrameKind::Binary, it.clone())));
+    }
+    let byte_count = batches.iter().map(|batch| batch.bytes.len() as u64).sum();
+    let budget = pass.session.resources.get_budget(Purpose::Join);
+    let _reservation = budget.try_reserve(get_join_memory(byte_count))?;
+    let bounds = PageBounds {
+        limit,
+        max_rank: Micros::MAX,
+    };
+    let mut join = build_join(pass, selections, bounds);
+    (join.matcher.copy_free_nodes, join.matcher.logs_with_copies) = selections.list_copy_evidence();
+    Some(
+        join_batches(pass.session, join, batches)
+            .await
+            .ok()?
+            .winners,
+    )
 }
 
 async fn join_on_coordinator(

@@ -5,6 +5,7 @@ use crate::engine::pass::Pass;
 use crate::leaf::TraceSet;
 use crate::operators::measure_traces::MeasureTraces;
 use insitu_join::links::{LinkGraph, LinkReply, LinkRequest, Member, MemberSearch, ParentSearch};
+use insitu_model::links::IdPresence;
 use insitu_protocol::NodeIndex;
 use insitu_protocol::timelines::TraceSize;
 use insitu_query::Micros;
@@ -40,21 +41,15 @@ impl Members {
                 .iter()
                 .filter(|member| traces.contains(&member.trace)),
         );
-        let presences = BTreeMap::from_iter(pass.manifest.list_id_presences());
-        let select_members = |node| {
-            let ranks = presences
-                .get(&node)
-                .map_or(0, |presence| presence.primary_ranks);
-            let own = members
-                .iter()
-                .filter(|member| ranks >> member.id.rank & 1 == 1);
+        let member_ranks = (members.iter()).fold(0, |ranks, member| ranks | 1 << member.id.rank);
+        let select_members = |(node, presence): (NodeIndex, IdPresence)| {
+            let ranks = presence.primary_ranks & member_ranks;
+            let candidates = if ranks == 0 { &[] } else { &members[..] };
+            let own = (candidates.iter()).filter(|member| ranks >> member.id.rank & 1 == 1);
             (node, own.map(|&member| member.clone()).collect())
         };
-        pass.manifest
-            .list_live_nodes()
-            .into_iter()
-            .map(select_members)
-            .collect()
+        let presences = pass.manifest.list_id_presences().into_iter();
+        presences.map(select_members).collect()
     }
 }
 

@@ -14,6 +14,7 @@ mod lines;
 mod links;
 mod members;
 mod newest_range;
+mod prefetch;
 mod read_ranges;
 mod resumption;
 mod selections;

@@ -6,8 +6,8 @@ use crate::engine::manifest::Manifest;
 use crate::engine::pass::Pass;
 use crate::engine::plan::{Decision, SemiJoinPlan};
 use crate::engine::planner::{
-    MAX_COORDINATOR_TUPLES, is_worth_recording, plan_inline_tuples, plan_region_tuples,
-    plan_semi_join,
+    MAX_COORDINATOR_TUPLES, is_worth_recording, plan_inline_tuples, plan_newest_divisor,
+    plan_region_tuples, plan_semi_join, weigh_nodes,
 };
 use crate::leaf::{Reply, SelectionKey, SemiJoinFilter};
 use crate::operators::join_partition::borrow_batches;
@@ -114,6 +114,21 @@ impl Selections {
         undecided.map(|tuples| tuples.node).collect()
     }
 
+    /// See [`Pass::copy_free_nodes`] and [`Pass::logs_with_copies`].
+    pub fn list_copy_evidence(&self) -> (Vec<NodeIndex>, Vec<(NodeIndex, u32)>) {
+        let copy_free = self.by_node.values().filter(|tuples| tuples.is_copy_free);
+        let logs = (self.by_node.values())
+            .flat_map(|tuples| (tuples.logs_with_copies.iter()).map(|&log| (tuples.node, log)));
+        (
+            copy_free.map(|tuples| tuples.node).collect(),
+            logs.collect(),
+        )
+    }
+
+    pub fn has_remote_tuples(&self) -> bool {
+        self.by_node.values().any(|tuples| !tuples.is_inline)
+    }
+
     pub fn count_tuples(&self) -> u64 {
         self.by_node.values().map(|tuples| tuples.tuple_count).sum()
     }
@@ -166,21 +181,31 @@ impl Selections {
 }
 
 /// The first round.
-pub(super) async fn count_tuples(pass: &mut Pass<'_>) -> Selections {
+pub(super) async fn count_tuples(pass: &mut Pass<'_>, pattern: &Pattern) -> Selections {
     let node_count = pass.session.get_nodes().len();
     let key = SelectionKey::new(pass.request.window.since);
     let mut operator = build_operator(pass, key, &Links::default(), None, node_count);
     let session = pass.session;
     let history = &session.resources.tuple_history;
     if operator.max_inline_tuples > 0 {
-        let divide_budget = || history.divide_budget(MAX_COORDINATOR_TUPLES);
-        operator.allowances = (session.leaf.inline_allowances.get_or_init(divide_budget)).clone();
+        let plan_shares = || history.divide_budget(MAX_COORDINATOR_TUPLES);
+        let shares = session.leaf.inline_shares.get_or_init(plan_shares);
+        operator.allowances.clone_from(&shares.allowances);
+        if pass.may_prefetch() {
+            let limit = pass.request.options.limit.unwrap_or(u64::MAX);
+            operator.newest_divisor = plan_newest_divisor(shares.match_count, limit);
+            (operator.filtered_nodes)
+                .extend((shares.filtered_nodes.iter()).filter(|_| operator.newest_divisor > 0));
+        }
     }
     operator.may_defer_check = pass.may_defer_checks();
+    pass.enable_prefetch(&operator);
     let reply = pass.scan(operator).await;
     let selections = Selections::new(key, reply, &pass.manifest);
-    let weights = (selections.by_node.values()).map(|tuples| (tuples.node, tuples.get_weight()));
-    if is_worth_recording(weights.clone().map(|(_, weight)| weight)) {
+    pass.extend_prefetch(&selections).await;
+    if is_worth_recording(selections.by_node.values().map(NodeTuples::get_weight)) {
+        let source = choose_source_steps(&pattern.root, &selections.count_steps(pattern));
+        let weights = weigh_nodes(&Vec::from_iter(selections.by_node.values()), source);
         let manifest = &pass.manifest;
         history.record_weights(weights, |node| {
             manifest.is_counted(node) && manifest.get_frontier(node).is_none()
@@ -231,16 +256,7 @@ pub(super) async fn prepare_join(
         };
         selections = select_from_all(pass, key).await;
     }
-    let copy_free = (selections.by_node.values()).filter(|tuples| tuples.is_copy_free);
-    pass.copy_free_nodes = copy_free.map(|tuples| tuples.node).collect();
-    pass.logs_with_copies = (selections.by_node.values())
-        .flat_map(|tuples| {
-            tuples
-                .logs_with_copies
-                .iter()
-                .map(|&log| (tuples.node, log))
-        })
-        .collect();
+    (pass.copy_free_nodes, pass.logs_with_copies) = selections.list_copy_evidence();
     if selections.key.has_other_values || pass.session.leaf.statement.needs_all_events() {
         pass.manifest.require_all_nodes();
     }
@@ -289,38 +305,20 @@ pub(super) async fn reduce_by_semi_join(
     pattern: &Pattern,
     selections: &mut Selections,
 ) {
-    let (source_steps, source_count) =
-        choose_source_steps(&pattern.root, &selections.count_steps(pattern));
-    if source_count == 0 {
+    if choose_source_steps(&pattern.root, &selections.count_steps(pattern)).1 == 0 {
         pass.summary.decisions.push(Decision::NoJoin);
         selections.by_node.clear();
         return selections.batches.clear();
     }
-    if !selections.can_read_steps(source_steps) {
-        return;
-    }
-    let nodes = Vec::from_iter(selections.by_node.values());
-    let Some(plan) = plan_semi_join(
-        &pass.request.options.plan,
-        &nodes,
-        source_steps,
-        source_count,
-    ) else {
+    let Some(plan) = plan_filter(pass, pattern, selections) else {
         return;
     };
-    let Some(filter) = build_filter(pass, &plan, selections).await else {
+    let batches = read_source_tuples(pass, &plan, selections).await;
+    let Some(filter) = build_filter(pass, &plan, batches).await else {
         return;
     };
     let filter_bytes = filter.encoded_ids.len();
-    // The limit does not depend on the exact number of nodes, so that a late node leaves the request as it is.
-    let node_count = selections.by_node.len().next_power_of_two();
-    let operator = build_operator(
-        pass,
-        selections.key,
-        &selections.links,
-        Some(filter),
-        node_count,
-    );
+    let operator = build_semi_join(pass, selections, filter);
     selections
         .by_node
         .retain(|node, _| plan.targets.binary_search(node).is_err());
@@ -337,12 +335,54 @@ pub(super) async fn reduce_by_semi_join(
     });
 }
 
-/// Reads the source tuples that are not inline. A node that has no other tuples becomes inline.
-async fn build_filter(
+/// `None` if a semi-join would save nothing, or if a required step has no tuples.
+pub(super) fn plan_filter(
+    pass: &Pass<'_>,
+    pattern: &Pattern,
+    selections: &Selections,
+) -> Option<SemiJoinPlan> {
+    let (source_steps, source_count) =
+        choose_source_steps(&pattern.root, &selections.count_steps(pattern));
+    if source_count == 0 || !selections.can_read_steps(source_steps) {
+        return None;
+    }
+    let nodes = Vec::from_iter(selections.by_node.values());
+    plan_semi_join(
+        &pass.request.options.plan,
+        &nodes,
+        source_steps,
+        source_count,
+    )
+}
+
+pub(super) fn build_semi_join(
+    pass: &Pass<'_>,
+    selections: &Selections,
+    filter: SemiJoinFilter,
+) -> SelectTuples {
+    // The limit does not depend on the exact number of nodes, so that a late node leaves the request as it is.
+    let shares = pass.session.leaf.inline_shares.get();
+    let expected_count = shares.map_or(0, |shares| shares.allowances.len());
+    let node_count = match selections.by_node.len() {
+        count if 2 * count > expected_count => count.max(expected_count),
+        count => count,
+    };
+    let (key, links) = (selections.key, &selections.links);
+    build_operator(
+        pass,
+        key,
+        links,
+        Some(filter),
+        node_count.next_power_of_two(),
+    )
+}
+
+/// Returns batches with all source tuples, and reads those that are not inline. A node that has no other tuples becomes inline.
+async fn read_source_tuples(
     pass: &mut Pass<'_>,
     plan: &SemiJoinPlan,
     selections: &mut Selections,
-) -> Option<SemiJoinFilter> {
+) -> Vec<Frame> {
     let source_steps = plan.source_steps;
     let operator = ReadTuples {
         steps: source_steps,
@@ -362,23 +402,39 @@ async fn build_filter(
     };
     selections.batches.extend(batches.extract_if(.., is_whole));
     batches.extend(selections.batches.iter().cloned());
+    batches
+}
+
+/// `batches` have all source tuples.
+pub(super) fn build_filter<'a>(
+    pass: &Pass<'a>,
+    plan: &SemiJoinPlan,
+    batches: Vec<Frame>,
+) -> impl Future<Output = Option<SemiJoinFilter>> + use<'a> {
+    let early = (pass.prefetch.filter.as_ref()).filter(|(early_plan, early_batches, _)| {
+        early_plan == plan && batches.iter().map(|batch| &batch.bytes).eq(early_batches)
+    });
+    let early_filter = early.map(|(_, _, filter)| filter.clone());
+    let (runtime, source_steps) = (&*pass.session.resources.runtime, plan.source_steps);
     let encode_ids = match plan.kind {
         SemiJoin::Bloom => IdFilter::encode_bloom,
         _ if plan.is_coarse => IdFilter::encode_coarse_set,
         SemiJoin::SortedSet | SemiJoin::Off => IdFilter::encode_sorted_set,
     };
     let byte_count: usize = batches.iter().map(|batch| batch.bytes.len()).sum();
+    let is_quick = plan.kind == SemiJoin::Bloom && byte_count <= MAX_QUICK_BUILD_BYTES;
     let build = move || {
         read_fingerprints(&borrow_batches(&batches), source_steps).map(|ids| encode_ids(&ids))
     };
-    let encoded_ids = match plan.kind == SemiJoin::Bloom && byte_count <= MAX_QUICK_BUILD_BYTES {
-        true => build(),
-        false => run_blocking(&*pass.session.resources.runtime, JobKind::Compute, build)
-            .await
-            .ok()?,
-    };
-    Some(SemiJoinFilter {
-        source_steps,
-        encoded_ids: encoded_ids.ok()?.into(),
-    })
+    async move {
+        let encoded_ids = match early_filter {
+            Some(filter) => return Some(filter),
+            None if is_quick => build(),
+            None => run_blocking(runtime, JobKind::Compute, build).await.ok()?,
+        };
+        Some(SemiJoinFilter {
+            source_steps,
+            encoded_ids: encoded_ids.ok()?.into(),
+        })
+    }
 }

@@ -22,7 +22,7 @@ use insitu_query::time::Window;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-const FIRST_PAGE_TRACES: usize = 128;
+pub(super) const FIRST_PAGE_TRACES: usize = 128;
 /// Every node receives a page's fingerprints, so this bounds the page's traces times the nodes.
 const MAX_PAGE_FINGERPRINTS: usize = 1 << 20;
 pub(super) const MAX_PAGE_TRACES: usize = 512;
@@ -158,8 +158,7 @@ pub(super) async fn emit_winners(
         let page;
         (page, winners) = winners.split_at(tied_length.min(length + MAX_TIED_TRACES));
         let ties_with_cursor = matches!(pass.get_cursor(), Some(ResumeCursor::Trace { match_time, .. }) if *match_time == page[0].get_rank());
-        // Few ties are cheaper to fetch than to order first.
-        let needs_ids = ties_with_cursor || page.len() > length + length / 4 + 1;
+        let needs_ids = ties_with_cursor || is_cheaper_to_order(page.len(), length);
         let mut fetch = Fetch {
             pass,
             matcher,
@@ -182,6 +181,26 @@ pub(super) async fn emit_winners(
             .max(FIRST_PAGE_TRACES);
     }
     true
+}
+
+/// For a page of `length` traces that has `tied_length` with the ties of its last. Few ties are cheaper to fetch.
+pub(super) fn is_cheaper_to_order(tied_length: usize, length: usize) -> bool {
+    tied_length > length + length / 4 + 1
+}
+
+fn get_page_bytes(pass: &Pass<'_>) -> u64 {
+    PAGE_BYTES / pass.get_page_divisor() as u64
+}
+
+/// The first attempt at the lines of `fingerprints`. `since` is the start of the join's window.
+pub(super) fn build_fetch(pass: &Pass<'_>, fingerprints: &[u64], since: Micros) -> FetchTraces {
+    let page_bytes = get_page_bytes(pass);
+    let fan_in = u64::from(pass.session.get_topology().get_fan_in());
+    FetchTraces {
+        traces: TraceSet::new(fingerprints.iter().copied(), since),
+        max_bytes: (2 * page_bytes).min(PAGE_BYTES),
+        max_branch_bytes: (2 * page_bytes / fan_in).min(page_bytes),
+    }
 }
 
 /// By fingerprint, for those of `page` that have lines.
@@ -211,23 +230,17 @@ fn list_fingerprints(winners: &[Winner]) -> Vec<u64> {
 }
 
 impl Fetch<'_, '_> {
-    fn get_page_bytes(&self) -> u64 {
-        PAGE_BYTES / self.pass.get_page_divisor() as u64
-    }
-
     /// All lines of `page`, unless they exceed the budget. With the known links in `graph`, it also finds the members.
     async fn fetch_page(
         &mut self,
         page: &[Winner],
         graph: Option<&LinkGraph>,
     ) -> Reply<FetchedLines> {
-        let page_bytes = self.get_page_bytes();
-        let fan_in = u64::from(self.pass.session.get_topology().get_fan_in());
         let since = self.matcher.window.since;
+        let template = build_fetch(self.pass, &[], since);
         let build_operator = |fingerprints: &[u64]| FetchTraces {
             traces: TraceSet::new(fingerprints.iter().copied(), since),
-            max_bytes: (2 * page_bytes).min(PAGE_BYTES),
-            max_branch_bytes: (2 * page_bytes / fan_in).min(page_bytes),
+            ..template
         };
         let fingerprints = list_fingerprints(page);
         let mut fetch = IncrementalFetch::new(self.pass, &fingerprints, &build_operator);
@@ -245,7 +258,7 @@ impl Fetch<'_, '_> {
         reply: Option<Reply<FetchedLines>>,
         cursor: Option<&ResumeCursor>,
     ) -> bool {
-        let page_bytes = self.get_page_bytes();
+        let page_bytes = get_page_bytes(self.pass);
         if let Some(reply) = reply.filter(|reply| !reply.output.is_oversized) {
             self.forward_lines(page, reply, None).await;
             return true;

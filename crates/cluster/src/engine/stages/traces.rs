@@ -9,7 +9,8 @@ use super::resumption::skip_preceding_matches;
 use super::selections::{Selections, count_tuples};
 use super::timelines::emit_winners;
 use crate::engine::pass::Pass;
-use crate::engine::planner::MAX_COORDINATOR_TUPLES;
+use crate::engine::planner::{MAX_COORDINATOR_TUPLES, is_worth_recording};
+use crate::operators::select_tuples::NodeTuples;
 use insitu_model::aggregate::AggregateSpec;
 use insitu_protocol::timelines::Matcher;
 use insitu_query::pattern::Pattern;
@@ -24,7 +25,7 @@ pub(super) struct Joined {
 /// Also sets the counts of the summary. `None` if the query has no pattern.
 pub(super) async fn join_pattern(pass: &mut Pass<'_>) -> Option<Joined> {
     let pattern = pass.session.leaf.statement.get_pattern()?;
-    let mut counted = count_tuples(pass).await;
+    let mut counted = count_tuples(pass, pattern).await;
     let is_costly = counted.sum_weights() > MAX_COORDINATOR_TUPLES
         || counted.measure_volume(pass, pattern).is_broad();
     pass.confirm_before_join(is_costly).await;
@@ -33,7 +34,12 @@ pub(super) async fn join_pattern(pass: &mut Pass<'_>) -> Option<Joined> {
     if !pass.manifest.get_id_presence().has_keyless_events() {
         (pass.manifest).exclude_retired_outside(pass.session.leaf.get_timeline_window());
     }
+    let is_recorded = is_worth_recording(counted.by_node.values().map(NodeTuples::get_weight));
     let (selections, page) = join_counted(pass, pattern, counted).await;
+    if is_recorded {
+        let history = &pass.session.resources.tuple_history;
+        history.record_match_count(page.result.match_counts.iter().sum());
+    }
     Some(finish_count(pass, pattern, selections, page))
 }
 
