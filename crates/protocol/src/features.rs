@@ -7,8 +7,10 @@
 //! A release raises [`FEATURE_LEVEL`] if an earlier one would answer wrongly by ignoring something new. If users ask
 //! for that, [`get_required_level`] gets a case. If the planner chooses it, that checks `Manifest::get_feature_level`.
 
+use crate::statement::Statement;
 use insitu_join::outlines::OutlineSpec;
 use insitu_model::request::{Operation, Request};
+use insitu_query::filter::Test;
 use insitu_query::syntax::parse_pattern;
 
 pub type FeatureLevel = u32;
@@ -29,6 +31,8 @@ pub const LEASE_LEVEL: FeatureLevel = 3;
 pub const CALLS_LEVEL: FeatureLevel = 3;
 /// From this level on, a node counts shares and finds the oldest results.
 pub const SHARE_AND_REVERSE_LEVEL: FeatureLevel = 3;
+/// From this level on, a node knows `~~"regex"`.
+pub const VERBATIM_REGEX_LEVEL: FeatureLevel = 3;
 /// That of 0.3.0, the oldest release whose agents and clients take part in a query.
 pub const BASE_LEVEL: FeatureLevel = 2;
 
@@ -39,6 +43,7 @@ pub fn get_required_level(request: &Request) -> FeatureLevel {
         Some(_) => CURSOR_LEVEL,
         None if asks_about_calls(request) => CALLS_LEVEL,
         None if has_share || request.options.is_reversed => SHARE_AND_REVERSE_LEVEL,
+        None if has_verbatim_regex(request) => VERBATIM_REGEX_LEVEL,
         None => BASE_LEVEL,
     };
     request.options.min_feature_level.max(level)
@@ -53,6 +58,21 @@ fn asks_about_calls(request: &Request) -> bool {
         sequences.iter().any(|sequence| !sequence.is_plain())
             || OutlineSpec::new(&pattern, request).covers_all_matches()
     })
+}
+
+fn has_verbatim_regex(request: &Request) -> bool {
+    let (Operation::Search { filter: text, .. }
+    | Operation::Stats { filter: text, .. }
+    | Operation::Traces { pattern: text, .. }) = &request.operation
+    else {
+        return false;
+    };
+    text.contains("~~")
+        && Statement::parse(request).is_ok_and(|statement| {
+            let filters = statement.list_filters().into_iter();
+            let mut predicates = filters.flat_map(|filter| filter.get_predicates());
+            predicates.any(|predicate| matches!(predicate.test, Test::VerbatimRegex(_)))
+        })
 }
 
 pub fn describe_outdated_agent(level: FeatureLevel, required_level: FeatureLevel) -> String {

@@ -144,7 +144,8 @@ impl Statement {
             .list_filters()
             .into_iter()
             .flat_map(Filter::get_predicates);
-        predicates.any(|predicate| matches!(predicate.test, Test::Regex(_)))
+        predicates
+            .any(|predicate| matches!(predicate.test, Test::Regex(_) | Test::VerbatimRegex(_)))
     }
 
     pub fn has_absence(&self) -> bool {

@@ -52,6 +52,8 @@ pub enum Test {
     Compare(Compare),
     Subnet(Subnet),
     Regex(regex::bytes::Regex),
+    /// A regex on the event's bytes, with their escapes and color codes. Its target is [`Target::Raw`].
+    VerbatimRegex(regex::bytes::Regex),
     /// A regex on the message with the Unicode spaces of its line. Its target is [`Target::Raw`].
     LoggedMessage(regex::bytes::Regex),
     /// Any spelling of one ID. Its target is [`Target::TraceId`] or [`Target::RequestId`].
@@ -98,7 +100,9 @@ impl Test {
             Test::Equals(equals) => equals.matches(value),
             Test::Compare(compare) => compare.matches(value),
             Test::Subnet(subnet) => subnet.matches(value),
-            Test::Regex(regex) | Test::LoggedMessage(regex) => regex.is_match(value),
+            Test::Regex(regex) | Test::VerbatimRegex(regex) | Test::LoggedMessage(regex) => {
+                regex.is_match(value)
+            }
             Test::SameTraceId(id) => id.matches(value),
         }
     }
@@ -142,6 +146,7 @@ impl Predicate {
         };
         match (&self.target, &self.test) {
             (_, Test::LoggedMessage(regex)) => logged_message::test_logged_message(event, regex),
+            (_, Test::VerbatimRegex(regex)) => regex.is_match(line::get_raw_text(event)),
             (Target::Raw, test) => line::test_line(event, |line| test.matches(line)),
             (Target::Named(name), Test::Present) => {
                 event.fields().any(|field| is_within_name(field.name, name))

@@ -32,6 +32,7 @@ impl Display for Predicate {
             Test::Compare(_) => write!(formatter, "the range of {target}"),
             Test::Subnet(_) => write!(formatter, "the subnet of {target}"),
             Test::Regex(regex) => write!(formatter, "{target}~\"{regex}\""),
+            Test::VerbatimRegex(regex) => write!(formatter, "~~\"{regex}\""),
             Test::LoggedMessage(regex) => write!(formatter, "message~\"{regex}\""),
             Test::SameTraceId(id) => write!(formatter, "{target}:{}", id.id),
         }

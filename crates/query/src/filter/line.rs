@@ -31,10 +31,15 @@ pub fn has_closed_values(event: &Event<'_>) -> bool {
     })
 }
 
+/// The bytes of `event` without a final carriage return.
+pub(super) fn get_raw_text<'a>(event: &Event<'a>) -> &'a [u8] {
+    event.raw.strip_suffix(b"\r").unwrap_or(event.raw)
+}
+
 /// Whether `test` passes on the bytes of `event`, or on those without escapes and color codes. Neither has a final
 /// carriage return.
 pub(super) fn test_line(event: &Event<'_>, test: impl Fn(&[u8]) -> bool) -> bool {
-    let raw = event.raw.strip_suffix(b"\r").unwrap_or(event.raw);
+    let raw = get_raw_text(event);
     // If every value is a slice of the bytes, the format has no escapes, and a backslash is text.
     let is_decoded =
         |value: &[u8]| !value.is_empty() && !event.raw.as_ptr_range().contains(&value.as_ptr());

@@ -78,7 +78,7 @@ fn get_predicate_literals(
         | Test::Equals(super::Equals { segments, .. }) => {
             segments.iter().flat_map(split_verbatim).collect()
         }
-        Test::Regex(regex) => {
+        Test::Regex(regex) | Test::VerbatimRegex(regex) => {
             let hir = regex_syntax::ParserBuilder::new()
                 .utf8(false)
                 .build()

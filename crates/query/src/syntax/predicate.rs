@@ -43,6 +43,11 @@ const RELATIONS: [(&str, Relation); 21] = [
 
 /// A bare value is a value of `field`, or without one a phrase.
 pub(super) fn parse_predicate(cursor: &mut Cursor<'_>, field: Option<&Target>) -> Parsed<Filter> {
+    if field.is_none() && cursor.get_rest().starts_with("~~") {
+        cursor.advance(2);
+        let test = Test::VerbatimRegex(read_regex(cursor)?);
+        return Ok(build_filter(Target::Raw, test));
+    }
     if cursor.get_rest().starts_with('~') {
         cursor.advance(1);
         return parse_regex(cursor, field.cloned().unwrap_or(Target::Raw));
@@ -204,6 +209,14 @@ fn is_at_ipv6(cursor: &Cursor<'_>) -> bool {
 }
 
 fn parse_regex(cursor: &mut Cursor<'_>, target: Target) -> Parsed<Filter> {
+    let regex = read_regex(cursor)?;
+    Ok(match target {
+        Target::Message => Filter::from_message_regex(regex),
+        _ => build_filter(target, Test::Regex(regex)),
+    })
+}
+
+fn read_regex(cursor: &mut Cursor<'_>) -> Parsed<regex::bytes::Regex> {
     if !cursor.get_rest().starts_with(QUOTES) {
         return Err(cursor.fail_expecting("a regex in double quotes"));
     }
@@ -216,10 +229,7 @@ fn parse_regex(cursor: &mut Cursor<'_>, target: Target) -> Parsed<Filter> {
     let (text, end) = cursor.read_quoted(cursor.position)?;
     let regex = compile_regex(&text).map_err(|message| cursor.fail(message))?;
     cursor.advance(end - cursor.position);
-    Ok(match target {
-        Target::Message => Filter::from_message_regex(regex),
-        _ => build_filter(target, Test::Regex(regex)),
-    })
+    Ok(regex)
 }
 
 /// The error names the fault in `text`.

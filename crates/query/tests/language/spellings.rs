@@ -121,6 +121,20 @@ fn a_regex_without_a_field_sees_the_visible_text() {
     );
 }
 
+#[test]
+fn a_verbatim_regex_sees_escapes_and_color_codes() {
+    check_line(
+        "2027-01-07T10:00:00Z \x1b[31mERROR\x1b[0m lost\r\n",
+        &[r#"~~"\[0m lost$""#, r#"lost ~~"ERROR""#],
+        &[r#"~~"ERROR lost""#],
+    );
+    check_line(
+        r#"{"msg":"GET \/a?b=1\u0026c"}"#,
+        &[r#"~~"u0026""#, r#"not ~~"1&c""#],
+        &[r#"~~"1&c""#],
+    );
+}
+
 const REQUEST: &str = r#"{"msg":"cache miss","level":"warn","status":503,"peer":"10.1.2.3:8080","via":"2001:db8::7","took":"1m2.5s","wait_ms":1500,"upstream":"200, 600","orderId":"A-7","error":{"kind":"io"},"note":"","price":1.5,"api_version":"1.1","code":"4xx"}"#;
 
 #[test]

@@ -257,7 +257,7 @@ impl<'a> PredicateInfo<'a> {
     /// Matches in the raw bytes of every event that has a passing value as a substring. With `has_escapes`, also
     /// if the bytes have the escapes of a verbatim event.
     pub fn get_regex_prefilter(&self, has_escapes: bool) -> Option<&Prefilter> {
-        let Test::Regex(regex) = &self.predicate.test else {
+        let (Test::Regex(regex) | Test::VerbatimRegex(regex)) = &self.predicate.test else {
             return None;
         };
         self.regex_prefilters[usize::from(has_escapes)]
