@@ -6,6 +6,7 @@ mod search;
 mod v3;
 
 use crate::error::ApiError;
+use crate::results::{collect_records, describe_coverage};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
@@ -92,7 +93,7 @@ fn encode_partial_list(
     if items.is_empty() {
         return Err(create_incomplete_error(summary));
     }
-    let coverage = convert::describe_coverage(summary);
+    let coverage = describe_coverage(summary);
     let message = format!("{noun} may be missing: {coverage}");
     let error = json!({ "code": StatusCode::SERVICE_UNAVAILABLE.as_u16(), "msg": message });
     Ok(Json(json!({ "data": items, "errors": [error] })))
@@ -239,7 +240,7 @@ fn list_traces(records: Vec<Record>) -> impl Iterator<Item = Trace> {
 }
 
 fn create_incomplete_error(summary: &Summary) -> ApiError {
-    let coverage = convert::describe_coverage(summary);
+    let coverage = describe_coverage(summary);
     let message = format!("nothing found, but the search is incomplete: {coverage}");
     ApiError::new(StatusCode::SERVICE_UNAVAILABLE, message)
 }
@@ -260,24 +261,4 @@ async fn run_request(
         options,
     };
     collect_records(client, request).await
-}
-
-async fn collect_records(
-    client: &Client,
-    mut request: Request,
-) -> Result<(Vec<Record>, Summary), ApiError> {
-    insitu_client::add_default_links(client, &mut request);
-    let mut response = client.run(request);
-    let mut records = Vec::new();
-    while let Some(record) = response.next_record().await? {
-        match record {
-            Record::Summary(summary) => return Ok((records, *summary)),
-            Record::Progress(_) => {}
-            record => records.push(record),
-        }
-    }
-    Err(ApiError::new(
-        StatusCode::BAD_GATEWAY,
-        "the result ended before its summary",
-    ))
 }

@@ -1,6 +1,6 @@
-//! `insitu serve`: the web UI, a streaming HTTP API and Jaeger's query API, over one user's [`Client`].
+//! `insitu serve`: the web UI, a streaming HTTP API and the query APIs of Jaeger and Loki, over one user's [`Client`].
 //!
-//! A request passes `guard`, becomes a cluster request in `api` or `jaeger`, and its records stream back.
+//! A request passes `guard`, becomes a cluster request in `api`, `jaeger` or `loki`, and its records stream back.
 //! The page in `ui/` is a client of `api` like any other. docs/reference/http-api.md has the endpoints.
 //! `rules` holds the saved queries, and `alerts` evaluates those that have an alert.
 
@@ -12,12 +12,15 @@ mod csv;
 mod error;
 mod guard;
 mod jaeger;
+mod loki;
 mod mcp;
 mod openapi;
+mod results;
 mod rules;
 mod rules_api;
 
 pub use alerts::{Alertmanager, AlertmanagerError};
+pub use loki::LokiConfig;
 pub use mcp::serve_mcp;
 pub use rules::RulesFile;
 
@@ -46,6 +49,7 @@ pub struct ServerConfig {
     pub alertmanagers: Vec<Alertmanager>,
     /// The URL under which people reach the page, for the links of alerts. `None` is the server's own.
     pub external_url: Option<String>,
+    pub loki: LokiConfig,
 }
 
 impl Default for ServerConfig {
@@ -59,6 +63,7 @@ impl Default for ServerConfig {
             rules: None,
             alertmanagers: Vec::new(),
             external_url: None,
+            loki: LokiConfig::default(),
         }
     }
 }
@@ -85,6 +90,7 @@ pub struct Server {
     rules: Option<RulesFile>,
     alertmanagers: Vec<Alertmanager>,
     external_url: Option<String>,
+    loki: LokiConfig,
 }
 
 impl Server {
@@ -123,6 +129,7 @@ impl Server {
             rules: config.rules,
             alertmanagers: config.alertmanagers,
             external_url: config.external_url,
+            loki: config.loki,
             access: Arc::new(guard::Access {
                 token,
                 host_names: config.host_names,
@@ -158,6 +165,7 @@ impl Server {
         });
         let service = (api::create_router()
             .merge(jaeger::create_router())
+            .merge(loki::create_router(self.loki))
             .merge(rules_api::create_router(rules, context))
             .with_state(client))
         .route_layer(from_fn_with_state(self.access.clone(), guard::check_token))

@@ -27,6 +27,7 @@ use insitu_protocol::runtime::{Runtime, SystemRuntime};
 use insitu_transport::Network;
 use insitu_trust::{Inventory, Signer};
 use parking_lot::Mutex;
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::mpsc;
@@ -152,6 +153,14 @@ impl Client {
         (state.inventory.iter())
             .flat_map(|pinned| pinned.store.list_default_links())
             .collect()
+    }
+
+    /// The names of the labels that the inventory gives its nodes.
+    pub fn list_label_names(&self) -> BTreeSet<String> {
+        let state = self.get_current_state();
+        let nodes = (state.inventory.iter()).flat_map(|pinned| &pinned.content.nodes);
+        let names = BTreeSet::from_iter(nodes.flat_map(|node| node.labels.keys()));
+        names.into_iter().cloned().collect()
     }
 
     fn get_current_state(&self) -> Arc<ClientState> {

@@ -89,6 +89,7 @@ impl RunCoverage {
             time: start,
         };
         let names = first.coverage.nodes.iter().map(|node| node.node.clone());
+        let mut gaps = first.coverage.nodes.iter().flat_map(|node| &node.gaps);
         let mut coverage = RunCoverage {
             nodes: names.map(|name| (name, NodeState::default())).collect(),
             coverage: first.coverage.clone(),
@@ -96,7 +97,11 @@ impl RunCoverage {
             reason: None,
             poll,
             notices: Vec::new(),
-            unsent_notices: Vec::new(),
+            // Only they explain an ambiguous gap, and a follower may never reach its summary.
+            unsent_notices: match gaps.any(|gap| gap.reason == GapReason::Ambiguous) {
+                true => first.notices.clone(),
+                false => Vec::new(),
+            },
             known_notices: first.notices.iter().cloned().collect(),
         };
         coverage.add_poll(first, poll);

@@ -3,7 +3,7 @@
 use crate::config::ClientSetup;
 use crate::{ExitStatus, host, saved_cluster};
 use insitu_client::Client;
-use insitu_server::{Alertmanager, RulesFile, Server, ServerConfig};
+use insitu_server::{Alertmanager, LokiConfig, RulesFile, Server, ServerConfig};
 use insitu_trust::Credential;
 use std::io::Write;
 use std::net::SocketAddr;
@@ -57,9 +57,23 @@ pub struct Arguments {
     #[arg(long, value_name = "URL")]
     external_url: Option<axum::http::Uri>,
 
+    /// Make this field a stream label in Loki's API, as the inventory's labels are. Repeat the flag or use commas
+    #[arg(long, value_name = "FIELD", value_delimiter = ',')]
+    loki_label: Vec<String>,
+
+    /// In Loki's API, an empty result or one for an alert rule is an error unless this share of the nodes is complete
+    #[arg(long, value_name = "PERCENT", default_value = "100%", value_parser = parse_percentage)]
+    loki_min_coverage: f64,
+
     /// Serve the events of a result that was saved with --output ndjson, without a cluster
     #[arg(long, value_name = "FILE")]
     from: Option<PathBuf>,
+}
+
+fn parse_percentage(text: &str) -> Result<f64, &'static str> {
+    let number = text.strip_suffix('%').and_then(|text| text.parse().ok());
+    (number.filter(|number| (0.0..=100.0).contains(number)))
+        .ok_or("expected a percentage from 0% to 100%")
 }
 
 #[tokio::main(worker_threads = 4)]
@@ -81,6 +95,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
         rules,
         alertmanagers,
         external_url: arguments.external_url.map(|url| url.to_string()),
+        loki: LokiConfig {
+            labels: arguments.loki_label,
+            min_coverage: arguments.loki_min_coverage,
+        },
     })
     .await?;
     writeln!(std::io::stdout(), "ready: {}", server.get_url())?;

@@ -1,6 +1,6 @@
 //! A timeline as a Jaeger trace. Each event becomes a log record of its span.
 
-use insitu_model::coverage::NodeStatus;
+use crate::results::describe_coverage;
 use insitu_model::display::EventParser;
 use insitu_model::ndjson::encode_invalid_text;
 use insitu_model::record::{Line, Span, Status, Summary, Trace};
@@ -12,7 +12,6 @@ use std::collections::HashSet;
 
 /// A name also has the rest of the word at this limit.
 const MAX_OPERATION_NAME_CHARACTERS: usize = 80;
-const MAX_NAMED_NODES: usize = 50;
 const UNKNOWN_DURATION_WARNING: &str = "the duration is unknown, since the span has one event that states none; it is drawn up to its caller's next event";
 
 pub(super) fn convert_trace(trace: &Trace, summary: &Summary) -> Value {
@@ -92,37 +91,6 @@ fn get_start_time(trace: &Trace) -> Micros {
     first.map_or(trace.match_time, |event| {
         event.key.time - event.placement.offset
     })
-}
-
-pub(super) fn describe_coverage(summary: &Summary) -> String {
-    let nodes =
-        Vec::from_iter(
-            summary.coverage.nodes.iter().filter(|node| {
-                !matches!(node.status, NodeStatus::Excluded | NodeStatus::Terminated)
-            }),
-        );
-    let incomplete = summary.coverage.list_failed_nodes().into_iter();
-    let names: Vec<&str> = incomplete.map(|node| node.node.as_str()).collect();
-    let mut description = format!(
-        "{} of {} nodes complete",
-        nodes.len() - names.len(),
-        nodes.len()
-    );
-    if !names.is_empty() {
-        description += &format!(
-            "; not covered: {}",
-            names[..names.len().min(MAX_NAMED_NODES)].join(", ")
-        );
-    }
-    if let Some(groups) = &summary.groups {
-        description += &format!("; only the access groups {}", groups.join(", "));
-    }
-    summary
-        .reason
-        .iter()
-        .fold(description, |description, reason| {
-            format!("{description}; {reason}")
-        })
 }
 
 fn list_span_tags(span: &Span, events: &[&Line]) -> Vec<Value> {

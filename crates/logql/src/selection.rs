@@ -1,0 +1,354 @@
+//! A log query as a filter, with the labels that exist after each stage.
+//!
+//! Stream labels and `detected_level` always exist. Before a parser, any other name is the event's field, as structured
+//! metadata is in Loki. After one, it is what the parser extracts.
+
+pub(crate) mod condition;
+mod entries;
+pub(crate) mod label_source;
+
+pub use entries::{Entry, LineLabels};
+
+use crate::parsers::{Keys, build_key_regex, build_object_regexes, sanitize_name};
+use crate::re2::compile_regex;
+use crate::syntax::{Format, LabelFilter, LogQuery, Parser, Stage, TemplatePart, TextPattern};
+use crate::{Error, Result, refuse};
+use condition::Condition;
+use insitu_query::syntax::{parse_filter, quote_value};
+use label_source::{LabelSource, UNKNOWN_LEVEL, ValueTest};
+use std::collections::BTreeSet;
+
+const LEVEL_LABEL: &str = "detected_level";
+const ERROR_LABEL: &str = "__error__";
+const JSON_ERROR: &str = "JSONParserErr";
+/// Ends the name of a parsed label that a stream label has too.
+const PARSED_SUFFIX: &str = "_extracted";
+/// Every event has them.
+const BUILT_IN_LABELS: [&str; 3] = ["node", "path", "service_name"];
+/// The time of a translation grows with the square of this.
+const MAX_TEST_COUNT: usize = 64;
+
+/// The names of the labels that identify a stream.
+#[derive(Clone, Debug)]
+pub struct StreamLabels(BTreeSet<String>);
+
+impl StreamLabels {
+    /// The built-in labels, and one for each of `fields`.
+    pub fn new<'a>(fields: impl IntoIterator<Item = &'a str>) -> StreamLabels {
+        let names = fields.into_iter().chain(BUILT_IN_LABELS);
+        StreamLabels(names.map(sanitize_name).collect())
+    }
+
+    pub fn list_names(&self) -> Vec<String> {
+        self.0.iter().cloned().collect()
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Selection {
+    pub(crate) filter: Condition,
+    /// Each value of `__error__` with the events that get it. An event keeps its first.
+    errors: Vec<(&'static str, Condition)>,
+    /// Those of the server and of the selector.
+    stream_labels: BTreeSet<String>,
+    /// The fields that `keep` and `line_format` use before a parser.
+    metadata_labels: BTreeSet<String>,
+    /// Those that change labels or the line.
+    stages: Vec<Stage>,
+    test_count: usize,
+}
+
+impl Selection {
+    pub fn new(query: &LogQuery, stream_labels: &StreamLabels) -> Result<Selection> {
+        let mut selection = Selection {
+            filter: Condition::TRUE,
+            errors: Vec::new(),
+            stream_labels: stream_labels.0.clone(),
+            metadata_labels: BTreeSet::new(),
+            stages: Vec::new(),
+            test_count: 0,
+        };
+        for matcher in &query.selector {
+            selection.stream_labels.insert(matcher.label.clone());
+            selection.add_label_filter(&LabelFilter::Text(matcher.clone()))?;
+        }
+        selection.stream_labels.remove(LEVEL_LABEL);
+        for stage in &query.stages {
+            selection.add_stage(stage)?;
+        }
+        Ok(selection)
+    }
+
+    /// The filter in insitu's syntax.
+    pub fn build_filter(&self) -> Result<String> {
+        format_filter(self.filter.clone().simplify())
+    }
+
+    pub(crate) fn add_condition(&mut self, condition: Condition) {
+        self.filter = std::mem::replace(&mut self.filter, Condition::TRUE) & condition;
+    }
+
+    pub(crate) fn add_error(&mut self, name: &'static str, condition: Condition) {
+        self.errors.push((name, condition));
+    }
+
+    /// Passes the events with a label that could not be converted, which Loki keeps with an error.
+    pub(crate) fn test_conversion_errors(&self) -> Condition {
+        let errors = self.errors.iter().filter(|(name, _)| *name != JSON_ERROR);
+        Condition::any(errors.map(|(_, condition)| condition.clone()))
+    }
+
+    fn count_test(&mut self) -> Result<()> {
+        self.test_count += 1;
+        match self.test_count > MAX_TEST_COUNT {
+            true => refuse(format!("over {MAX_TEST_COUNT} matchers and stages")),
+            false => Ok(()),
+        }
+    }
+
+    fn add_stage(&mut self, stage: &Stage) -> Result<()> {
+        self.count_test()?;
+        let is_formatted = (self.stages.iter()).any(|stage| matches!(stage, Stage::LineFormat(_)));
+        match stage {
+            Stage::LineFilter { .. } | Stage::Parser(_) if is_formatted => {
+                return refuse("a line filter or a parser after `line_format`");
+            }
+            Stage::LineFilter {
+                is_negated,
+                patterns,
+            } => {
+                self.add_condition(test_line(patterns)?.negate_if(*is_negated));
+                return Ok(());
+            }
+            Stage::LabelFilter(filter) => return self.add_label_filter(filter),
+            Stage::Parser(parser) => self.add_parser(parser)?,
+            Stage::LineFormat(parts) => {
+                for part in parts {
+                    if let TemplatePart::Label(label) = part {
+                        self.add_metadata_label(label);
+                    }
+                }
+            }
+            Stage::Keep(labels) => labels
+                .iter()
+                .for_each(|label| self.add_metadata_label(label)),
+            Stage::Drop(labels) if labels.iter().any(|label| label == ERROR_LABEL) => {
+                self.errors.clear()
+            }
+            Stage::Drop(_) => {}
+        }
+        self.stages.push(stage.clone());
+        Ok(())
+    }
+
+    fn add_metadata_label(&mut self, label: &str) {
+        if self.list_parsers().next().is_none() {
+            self.metadata_labels.insert(label.to_owned());
+        }
+    }
+
+    fn add_parser(&mut self, parser: &Parser) -> Result<()> {
+        let removes_labels = |stage: &Stage| match stage {
+            Stage::Drop(labels) => labels.iter().any(|label| !label.starts_with("__error")),
+            stage => matches!(stage, Stage::Keep(_)),
+        };
+        if self.stages.iter().any(removes_labels) {
+            return refuse("a parser after `drop` or `keep`");
+        }
+        if parser.format == Format::Json {
+            let [is_object, is_wrapped_text] =
+                build_object_regexes().map(|regex| test_bytes(&regex));
+            self.add_error(JSON_ERROR, !is_object | is_wrapped_text);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn add_label_filter(&mut self, filter: &LabelFilter) -> Result<()> {
+        let condition = self.test_labels(filter, &Condition::TRUE)?;
+        self.add_condition(condition);
+        Ok(())
+    }
+
+    /// Loki evaluates `filter`, and so can fail to convert its labels, only for the events that pass `is_evaluated`.
+    fn test_labels(&mut self, filter: &LabelFilter, is_evaluated: &Condition) -> Result<Condition> {
+        match filter {
+            LabelFilter::Text(matcher) if matcher.label == ERROR_LABEL => {
+                self.count_test()?;
+                let test = ValueTest::new(&matcher.pattern)?;
+                let add_error = |later: Condition, (name, has_error): &(&str, Condition)| match test
+                    .matches(name)
+                {
+                    true => has_error.clone() | later,
+                    false => !has_error.clone() & later,
+                };
+                let passes = (self.errors.iter().rev()).fold(test.matches("").into(), add_error);
+                Ok(passes.negate_if(matcher.is_negated))
+            }
+            LabelFilter::Text(matcher) => {
+                self.count_test()?;
+                self.find_source(&matcher.label)?.test_matcher(matcher)
+            }
+            LabelFilter::Comparison {
+                label,
+                operator,
+                quantity,
+                bound,
+            } => {
+                self.count_test()?;
+                let source = self.find_source(label)?;
+                let has_error = source.test_conversion_error(*quantity) & is_evaluated.clone();
+                // An error that depends on earlier ones could double the filter's size with each stage.
+                format_filter(has_error.clone())?;
+                self.add_error("LabelFilterErr", has_error);
+                source.test_comparison(*operator, *quantity, *bound)
+            }
+            LabelFilter::And(operands) => (operands.iter())
+                .try_fold(Condition::TRUE, |all, operand| {
+                    Ok(all & self.test_labels(operand, is_evaluated)?)
+                }),
+            LabelFilter::Or(operands) => {
+                (operands.iter()).try_fold(Condition::FALSE, |any, operand| {
+                    let is_evaluated = is_evaluated.clone() & !any.clone();
+                    Ok(any | self.test_labels(operand, &is_evaluated)?)
+                })
+            }
+        }
+    }
+
+    fn list_parsers(&self) -> impl Iterator<Item = &Parser> {
+        self.stages.iter().filter_map(|stage| match stage {
+            Stage::Parser(parser) => Some(parser),
+            _ => None,
+        })
+    }
+
+    fn is_removed(&self, label: &str) -> bool {
+        self.stages.iter().any(|stage| match stage {
+            Stage::Drop(labels) => labels.iter().any(|dropped| dropped == label),
+            Stage::Keep(labels) => labels.iter().all(|kept| kept != label),
+            _ => false,
+        })
+    }
+
+    /// Whether `label` exists regardless of any parser.
+    fn is_reserved(&self, label: &str) -> bool {
+        label == LEVEL_LABEL || self.stream_labels.contains(label)
+    }
+
+    /// What `label` stands for after the stages so far.
+    pub(crate) fn find_source(&self, label: &str) -> Result<LabelSource> {
+        let absent = || LabelSource {
+            guard: Condition::FALSE,
+            ..LabelSource::from_field(label)
+        };
+        match label {
+            _ if label.starts_with("__") => refuse(format!("this use of the label `{label}`")),
+            _ if self.is_removed(label) => Ok(absent()),
+            _ if self.is_reserved(label) || self.list_parsers().next().is_none() => {
+                Ok(get_unparsed_source(label))
+            }
+            _ => Ok(self.find_parsed_source(label)?.unwrap_or_else(absent)),
+        }
+    }
+
+    fn find_parsed_source(&self, label: &str) -> Result<Option<LabelSource>> {
+        let name = (label.strip_suffix(PARSED_SUFFIX))
+            .filter(|name| self.is_reserved(name))
+            .unwrap_or(label);
+        let (mut found_field, mut key_regexes) = (None, Vec::new());
+        for parser in self.list_parsers() {
+            let mut extractions = parser.extractions.iter();
+            let (keys, field) = match extractions.find(|(extracted, _)| extracted == name) {
+                Some((_, path)) => (Keys::Path(path), path.join(".")),
+                None if !parser.extractions.is_empty() => continue,
+                // Its key may start with any symbol or with a digit, and the fields of those differ.
+                None if name.starts_with('_') => {
+                    return refuse(format!(
+                        "the parsed label `{name}`: name its key, as in `| json level=\"[\\\"@l\\\"]\"`"
+                    ));
+                }
+                None => (Keys::Label(name), name.to_owned()),
+            };
+            if *found_field.get_or_insert_with(|| field.clone()) != field {
+                return refuse(format!(
+                    "two parsers that extract `{name}` from different keys"
+                ));
+            }
+            key_regexes.push(build_key_regex(parser.format, &keys));
+        }
+        Ok(found_field.map(|field| LabelSource {
+            guard: test_bytes(&key_regexes.join("|")),
+            ..LabelSource::from_field(&format!(".{field}"))
+        }))
+    }
+
+    /// The names of all labels that tell series apart. `None` if a parser extracts unknown ones.
+    pub(crate) fn list_series_labels(&self) -> Option<Vec<String>> {
+        let mut labels = self.stream_labels.clone();
+        labels.insert(LEVEL_LABEL.to_owned());
+        if let Some(Stage::Keep(kept)) =
+            (self.stages.iter()).find(|stage| matches!(stage, Stage::Keep(_)))
+        {
+            return Some(kept.clone());
+        }
+        for parser in self.list_parsers() {
+            parser.extractions.first()?;
+            labels.extend(
+                (parser.extractions.iter()).map(|(name, _)| self.name_parsed_label(name.clone())),
+            );
+        }
+        Some(labels.into_iter().collect())
+    }
+
+    /// The label for the key `name` of a line.
+    pub fn name_parsed_label(&self, name: String) -> String {
+        match self.is_reserved(&name) {
+            true => name + PARSED_SUFFIX,
+            false => name,
+        }
+    }
+}
+
+fn get_unparsed_source(label: &str) -> LabelSource {
+    match label {
+        "service_name" => LabelSource::from_field("service"),
+        LEVEL_LABEL => LabelSource {
+            default: UNKNOWN_LEVEL,
+            ..LabelSource::from_field("level")
+        },
+        _ => LabelSource::from_field(label),
+    }
+}
+
+fn test_bytes(regex: &str) -> Condition {
+    Condition::Test(format!("~~{}", quote_value(regex)))
+}
+
+/// Passes the lines that contain one of `patterns`.
+fn test_line(patterns: &[TextPattern]) -> Result<Condition> {
+    let mut regexes = Vec::new();
+    for pattern in patterns {
+        regexes.push(match pattern {
+            TextPattern::Literal(text) if text.is_empty() => return Ok(Condition::TRUE),
+            // Dashboards give these for a variable that is not set.
+            TextPattern::Regex(text) if matches!(text.as_str(), "" | ".*" | "(?i)" | "(?i).*") => {
+                return Ok(Condition::TRUE);
+            }
+            TextPattern::Literal(text) => regex::escape(text),
+            TextPattern::Regex(text) => compile_regex(text, false)?.as_str().to_owned(),
+        });
+    }
+    Ok(test_bytes(&regexes.join("|")))
+}
+
+/// The text of `condition`, if it is within the limits of a filter.
+pub(crate) fn format_filter(condition: Condition) -> Result<String> {
+    let text = condition.to_string();
+    match parse_filter(&text) {
+        Ok(_) => Ok(text),
+        Err(error) => Err(Error::Unsupported(format!(
+            "this query, since its filter exceeds a limit: {}",
+            error.message
+        ))),
+    }
+}

@@ -1,0 +1,76 @@
+//! The labels and the text of the lines that a selection has found.
+
+use super::label_source::UNKNOWN_LEVEL;
+use super::{BUILT_IN_LABELS, ERROR_LABEL, JSON_ERROR, LEVEL_LABEL, Selection};
+use crate::extract_labels;
+use crate::syntax::{Stage, TemplatePart};
+use insitu_model::record::Line;
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+pub type LineLabels<'a> = BTreeMap<Cow<'a, str>, Cow<'a, str>>;
+
+pub struct Entry<'a> {
+    pub labels: LineLabels<'a>,
+    pub text: Cow<'a, str>,
+}
+
+impl Selection {
+    /// The fields that [`Selection::build_entry`] needs in [`Line::columns`].
+    pub fn list_columns(&self) -> Vec<String> {
+        let labels = self.stream_labels.union(&self.metadata_labels);
+        let is_in_line = |label: &str| label == LEVEL_LABEL || BUILT_IN_LABELS.contains(&label);
+        labels.filter(|label| !is_in_line(label)).cloned().collect()
+    }
+
+    pub fn build_entry<'a>(&'a self, line: &'a Line) -> Entry<'a> {
+        let content = &line.content;
+        let bytes = content.get_text();
+        let mut text = String::from_utf8_lossy(bytes.strip_suffix(b"\r").unwrap_or(bytes));
+        let has_metadata = self.list_parsers().next().is_none();
+        let level = line.level.map_or(UNKNOWN_LEVEL, |level| level.as_str());
+        let own_labels = [
+            (LEVEL_LABEL, Some(level)),
+            ("node", Some(line.key.node.as_str())),
+            ("path", Some(content.get_path())),
+            ("service_name", Some(content.get_service())),
+            ("span_id", content.get_span_id().filter(|_| has_metadata)),
+            ("trace_id", content.get_trace_id().filter(|_| has_metadata)),
+        ];
+        let columns = (line.columns.iter())
+            .map(|(name, values)| (name.as_str(), values.first().map(String::as_str)));
+        let mut labels = LineLabels::new();
+        for (name, value) in own_labels.into_iter().chain(columns) {
+            labels.extend(value.map(|value| (name.into(), value.into())));
+        }
+        for stage in &self.stages {
+            match stage {
+                Stage::Parser(parser) => {
+                    let failure = || vec![(ERROR_LABEL.to_owned(), JSON_ERROR.to_owned())];
+                    for (name, value) in extract_labels(parser, &text).unwrap_or_else(failure) {
+                        let name = self.name_parsed_label(name);
+                        labels.entry(name.into()).or_insert(value.into());
+                    }
+                }
+                Stage::LineFormat(parts) => {
+                    let pieces = parts.iter().map(|part| match part {
+                        TemplatePart::Text(literal) => literal.as_str(),
+                        TemplatePart::Label(name) => {
+                            labels.get(name.as_str()).map_or("", |value| value)
+                        }
+                        TemplatePart::Line => &text,
+                    });
+                    text = Cow::Owned(pieces.collect());
+                }
+                Stage::Drop(names) => {
+                    labels.retain(|name, _| names.iter().all(|dropped| dropped != name))
+                }
+                Stage::Keep(names) => labels
+                    .retain(|name, _| name == ERROR_LABEL || names.iter().any(|kept| kept == name)),
+                Stage::LineFilter { .. } | Stage::LabelFilter(_) => {}
+            }
+        }
+        labels.retain(|_, value| !value.is_empty());
+        Entry { labels, text }
+    }
+}

@@ -1,0 +1,171 @@
+//! Log queries, and the fields that a parser would find in their newest lines.
+
+use super::call::DEFAULT_OPTIONS;
+use super::parameters::convert_to_nanos;
+use super::{Call, LokiError, LokiResult};
+use axum::extract::Path;
+use insitu_logql::syntax::{Format, LogQuery, Parser, parse_log_query};
+use insitu_logql::{LineLabels, Selection, extract_labels};
+use insitu_model::record::{Line, Record};
+use insitu_model::request::{Operation, Options, Request};
+use insitu_query::Micros;
+use insitu_query::duration::parse_nanoseconds;
+use insitu_query::number::Number;
+use insitu_query::time::{HOUR, Window};
+use serde::{Serialize, Serializer};
+use serde_json::json;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+
+pub(super) const DEFAULT_LINE_COUNT: u64 = 100;
+const DEFAULT_FIELD_COUNT: u64 = 1_000;
+
+#[derive(Serialize)]
+pub(super) struct Stream<'a> {
+    pub stream: LineLabels<'a>,
+    pub values: Vec<(EntryTime, Cow<'a, str>)>,
+}
+
+/// It is written as a string of nanoseconds.
+pub(super) struct EntryTime(pub Micros);
+
+impl Serialize for EntryTime {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&convert_to_nanos(self.0))
+    }
+}
+
+/// Groups `lines` by their labels. Streams are in the order of their first lines.
+pub(super) fn build_streams<'a>(
+    selection: &'a Selection,
+    lines: impl Iterator<Item = &'a Line>,
+) -> Vec<Stream<'a>> {
+    let mut groups = foldhash::HashMap::default();
+    for (index, line) in lines.enumerate() {
+        let entry = selection.build_entry(line);
+        let (_, values) = groups.entry(entry.labels).or_insert((index, Vec::new()));
+        values.push((EntryTime(line.key.time), entry.text));
+    }
+    let mut groups = Vec::from_iter(groups);
+    groups.sort_unstable_by_key(|(_, (index, _))| *index);
+    let streams = groups.into_iter();
+    streams
+        .map(|(stream, (_, values))| Stream { stream, values })
+        .collect()
+}
+
+/// The search for the newest `limit` lines of `selection`.
+pub(super) fn build_search(
+    selection: &Selection,
+    window: Window,
+    limit: u64,
+) -> LokiResult<Request> {
+    let mut options = Options {
+        limit: Some(limit),
+        ..DEFAULT_OPTIONS.clone()
+    };
+    options.fields.columns = selection.list_columns();
+    Ok(Request {
+        operation: Operation::Search {
+            filter: selection.build_filter()?,
+            context: 0,
+        },
+        window,
+        options,
+    })
+}
+
+pub(super) async fn search_lines(call: Call, query: &LogQuery) -> LokiResult {
+    let parameters = &call.parameters;
+    if parameters.parse_duration("interval")? > Some(0) {
+        return Err(LokiError::bad_request(
+            "insitu does not support the parameter interval",
+        ));
+    }
+    let selection = Selection::new(query, &call.stream_labels)?;
+    let limit = parameters.parse_limit("limit", DEFAULT_LINE_COUNT)?;
+    let mut request = build_search(&selection, parameters.parse_window(HOUR)?, limit)?;
+    request.options.is_reversed = parameters.parse_is_forward()?;
+    let (records, _) = call.run_request(request).await?;
+    let streams = build_streams(&selection, records.iter().filter_map(Record::as_line));
+    call.respond_with_result("streams", streams)
+}
+
+#[derive(Default)]
+struct DetectedField {
+    values: BTreeSet<String>,
+    parsers: BTreeSet<&'static str>,
+}
+
+impl DetectedField {
+    fn detect_type(&self) -> &'static str {
+        let are_all = |test: fn(&str) -> bool| self.values.iter().all(|value| test(value));
+        match () {
+            () if are_all(|value| value.parse::<i64>().is_ok()) => "int",
+            () if are_all(|value| Number::parse(value.as_bytes()).is_some()) => "float",
+            () if are_all(|value| value.parse::<bool>().is_ok()) => "boolean",
+            () if are_all(|value| parse_nanoseconds(value).is_some()) => "duration",
+            () => "string",
+        }
+    }
+}
+
+/// The labels that `json`, or else `logfmt`, extracts from the newest `line_limit` lines.
+async fn detect_fields(call: &Call) -> LokiResult<BTreeMap<String, DetectedField>> {
+    let parameters = &call.parameters;
+    let selection = Selection::new(
+        &parse_log_query(parameters.get_query()?)?,
+        &call.stream_labels,
+    )?;
+    let limit = parameters.parse_limit("line_limit", DEFAULT_LINE_COUNT)?;
+    let request = build_search(&selection, parameters.parse_window(HOUR)?, limit)?;
+    let (records, _) = call.run_request(request).await?;
+    let mut fields = BTreeMap::<_, DetectedField>::new();
+    for line in records.iter().filter_map(Record::as_line) {
+        let text = String::from_utf8_lossy(line.content.get_text());
+        let parse_line = |(name, format)| {
+            let extractions = Vec::new();
+            Some((
+                name,
+                extract_labels(
+                    &Parser {
+                        format,
+                        extractions,
+                    },
+                    &text,
+                )?,
+            ))
+        };
+        let formats = [("json", Format::Json), ("logfmt", Format::Logfmt)];
+        let (parser, labels) = formats.into_iter().find_map(parse_line).unwrap_or_default();
+        for (name, value) in labels {
+            let field = fields.entry(selection.name_parsed_label(name)).or_default();
+            field.values.insert(value);
+            field.parsers.insert(parser);
+        }
+    }
+    Ok(fields)
+}
+
+pub(super) async fn list_fields(call: Call) -> LokiResult {
+    let limit = call.parameters.parse_limit("limit", DEFAULT_FIELD_COUNT)?;
+    let fields = detect_fields(&call).await?;
+    let described = fields.iter().take(limit as usize).map(|(label, field)| {
+        json!({ "label": label, "type": field.detect_type(), "cardinality": field.values.len(), "parsers": field.parsers })
+    });
+    let content = json!({ "fields": Vec::from_iter(described), "limit": limit });
+    call.respond(content, fields.is_empty())
+}
+
+pub(super) async fn list_field_values(Path(name): Path<String>, call: Call) -> LokiResult {
+    let limit = call.parameters.parse_limit("limit", DEFAULT_FIELD_COUNT)?;
+    let field = detect_fields(&call)
+        .await?
+        .remove(&name)
+        .unwrap_or_default();
+    let values = Vec::from_iter(field.values.iter().take(limit as usize));
+    call.respond(
+        json!({ "values": values, "limit": limit }),
+        values.is_empty(),
+    )
+}
