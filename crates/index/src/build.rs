@@ -21,6 +21,7 @@ use super::directory::{Directory, Entry, Granularity, get_key};
 use super::error_lines::ErrorLineCollector;
 use super::sectors::{get_sector, split_position};
 use super::segment::{Extent, SegmentWriter};
+use super::template_rollup::TemplateCollector;
 use super::words::SPAN_ID_CLASSES;
 use crate::chunk::{Chunk, Head};
 use crate::events::{EventSource, Stage, TimeRange};
@@ -76,6 +77,7 @@ pub struct SegmentBuilder<'a> {
     collector: Collector,
     context: StreamContext,
     error_lines: ErrorLineCollector,
+    templates: TemplateCollector,
     blocks: Vec<Block>,
     extents: Vec<Extent>,
     limits: BuildLimits,
@@ -99,6 +101,7 @@ impl SegmentBuilder<'_> {
             collector,
             context: StreamContext::default(),
             error_lines: ErrorLineCollector::default(),
+            templates: TemplateCollector::default(),
             blocks: Vec::new(),
             extents: Vec::new(),
             limits,
@@ -110,6 +113,7 @@ impl SegmentBuilder<'_> {
     pub fn start_outline(&mut self) {
         self.collector.start_outline();
         self.error_lines.abandon();
+        self.templates.abandon();
     }
 
     pub fn get_log_bytes(&self) -> u64 {
@@ -123,9 +127,13 @@ impl SegmentBuilder<'_> {
         self.extents.is_empty()
     }
 
+    fn get_memory_size(&self) -> usize {
+        self.collector.get_memory_size() + self.templates.get_memory_size()
+    }
+
     fn is_full(&self, log_bytes: u64) -> bool {
         log_bytes >= self.limits.max_log_bytes
-            || self.collector.get_memory_size() >= self.limits.max_memory_bytes
+            || self.get_memory_size() >= self.limits.max_memory_bytes
             || self.blocks.len() + 2 >= tokens::MAX_BLOCK_COUNT
             || !self.blocks.is_empty() && self.interruption.is_some_and(|flag| flag.load(Relaxed))
     }
@@ -228,6 +236,7 @@ impl SegmentBuilder<'_> {
                 let sector = get_sector((located.locator.offset - block.start.offset) as u32);
                 self.collector.tokens.set_position(block_index, sector);
                 self.error_lines.add_event(block_index, &located);
+                (self.templates).add_event(self.extents.len() as u32, &located);
                 self.collector
                     .add_event(&located, block.start.offset, &mut self.context);
             });
@@ -252,6 +261,7 @@ impl SegmentBuilder<'_> {
     fn discard_blocks(&mut self, block_count: usize) {
         self.blocks.truncate(block_count);
         self.error_lines.discard_blocks(block_count);
+        self.templates.abandon();
         self.collector.discard_rows(
             self.blocks
                 .iter()
@@ -263,6 +273,8 @@ impl SegmentBuilder<'_> {
     /// The bytes of the segment's file.
     pub fn finish(mut self) -> Result<Vec<u8>> {
         let log_bytes = self.get_log_bytes();
+        let is_full = self.get_memory_size() >= self.limits.max_memory_bytes;
+        let template_tables = std::mem::take(&mut self.templates).finish(&self.extents)?;
         let budget = Budget::new(
             log_bytes,
             &self.collector.rows,
@@ -270,7 +282,6 @@ impl SegmentBuilder<'_> {
         );
         self.collector.count_values();
         let mut shapes = Shapes::assign(&self.collector, &budget);
-        let is_full = self.collector.get_memory_size() >= self.limits.max_memory_bytes;
         let profile = &self.collector.profile;
         if self.collector.outline.is_none()
             && let Some(next) = profile.learn(&self.collector, &shapes.plans, log_bytes, is_full)
@@ -288,7 +299,7 @@ impl SegmentBuilder<'_> {
         }
         let numbers = apply_mappings(&mut self.collector, &self.blocks, &mappings);
         let (dictionary, ids) = self.create_dictionary(&shapes, &mappings);
-        let mut writer = SegmentWriter::new(Vec::new(), dictionary);
+        let mut writer = SegmentWriter::new(Vec::new(), dictionary, template_tables)?;
         let shape_ids = shapes.shape_ids.iter().map(|&id| ids.shapes[id as usize]);
         let traces = self.write_blocks(&mut writer, shape_ids, &numbers)?;
 

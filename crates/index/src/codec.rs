@@ -216,7 +216,7 @@ impl BitWriter {
     /// `value` has at most `count` bits, and `count` is at most [`Self::MAX_BIT_COUNT`]. It always stores 8 bytes,
     /// so that no branch depends on `count`.
     #[inline(always)]
-    fn write_bits(&mut self, value: u64, count: u32) {
+    pub(crate) fn write_bits(&mut self, value: u64, count: u32) {
         let (word, count) = (
             self.pending | value << self.pending_count,
             self.pending_count + count,

@@ -30,6 +30,7 @@ pub mod shape_table;
 pub mod shared_slice;
 pub mod stored_rows;
 pub mod summary;
+pub mod template_rollup;
 pub mod text;
 pub mod trace_directory;
 pub mod words;

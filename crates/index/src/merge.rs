@@ -8,6 +8,7 @@ use super::dictionary::{Dictionary, DictionaryBuilder, Kind};
 use super::directory_merge::{Member, merge_trace_directories, merge_word_directories};
 use super::section::{Prefetcher, Section};
 use super::segment::{Extent, Segment, SegmentWriter};
+use super::template_rollup::merge_template_tables;
 use crate::segment_set::ExtentRef;
 use crate::segment_set::SegmentUse;
 use foldhash::HashSet;
@@ -126,30 +127,33 @@ fn mark_if_damaged<T>(segment: &Segment, result: Result<T>) -> Result<T> {
 /// `uses` is not empty. Warnings and errors stay in stored lists, and up to `severe_share` of all rows may be such.
 pub fn merge_segments<W: Write>(uses: &[&SegmentUse], severe_share: f64, output: W) -> Result<W> {
     let work = Work::default();
-    let (dictionary, mut inputs) = merge_dictionaries(uses, severe_share, &work)?;
-    let mut writer = SegmentWriter::new(output, dictionary);
-    let block_tables = inputs
-        .iter()
-        .map(|input| mark_if_damaged(input.segment, input.segment.read_block_table(&work)));
-    let block_tables = block_tables.collect::<Result<Vec<_>>>()?;
     let mut sources: Vec<(usize, &ExtentRef)> = uses
         .iter()
         .enumerate()
         .flat_map(|(index, used)| used.extents.iter().map(move |(_, extent)| (index, extent)))
         .collect();
     sources.sort_by_key(|(_, extent)| (extent.generation, extent.chunk.start.offset));
+    let (extents, extent_indexes) = join_extents(uses, &sources);
+    let segments = uses.iter().map(|used| &*used.segment);
+    let template_inputs = Vec::from_iter(segments.zip(extent_indexes));
+    // They are encoded before the dictionaries take their memory.
+    let template_tables = merge_template_tables(&template_inputs, &extents, &work)?;
+    let (dictionary, mut inputs) = merge_dictionaries(uses, severe_share, &work)?;
+    let mut writer = SegmentWriter::new(output, dictionary, template_tables)?;
+    let block_tables = inputs
+        .iter()
+        .map(|input| mark_if_damaged(input.segment, input.segment.read_block_table(&work)));
+    let block_tables = block_tables.collect::<Result<Vec<_>>>()?;
 
     let mut reader = BlockReader::default();
-    let mut extents: Vec<Extent> = Vec::new();
+    let mut previous_extent = None;
     let mut pages: Vec<ErrorPage<'_>> = Vec::new();
     for (input_index, extent) in sources {
         let input = &mut inputs[input_index];
         reader.numbers.prefetcher = Some(Prefetcher::default());
         let first_block = writer.get_block_count() as u32;
-        if !extents
-            .last()
-            .is_some_and(|last| is_continued(last, extent))
-        {
+        let output_extent = template_inputs[input_index].1[extent.index];
+        if output_extent != std::mem::replace(&mut previous_extent, output_extent) {
             writer.start_extent();
         }
         for index in extent.blocks.clone() {
@@ -183,13 +187,6 @@ pub fn merge_segments<W: Write>(uses: &[&SegmentUse], severe_share: f64, output:
             }
             writer.add_block(block, &reader.rows, &reader.list_portable_columns())?;
         }
-        append_extent(
-            &mut extents,
-            Extent {
-                blocks: first_block..writer.get_block_count() as u32,
-                ..Extent::clone(extent)
-            },
-        );
     }
     copy_error_pages(&mut writer, pages, &work)?;
     let block_count = writer.get_block_count();
@@ -327,10 +324,26 @@ fn is_continued(extent: &Extent, next: &Extent) -> bool {
         && !next.chunk.is_last_frame
 }
 
-/// Joins `extent` to the last one if it continues that.
-fn append_extent(extents: &mut Vec<Extent>, extent: Extent) {
-    match extents.last_mut() {
-        Some(last) if is_continued(last, &extent) => last.append(extent),
-        _ => extents.push(extent),
+/// The output's extents for `sources`, each of which has the index of one of `uses`. Also returns, by input and extent, the
+/// index of the output's extent that has it.
+fn join_extents(
+    uses: &[&SegmentUse],
+    sources: &[(usize, &ExtentRef)],
+) -> (Vec<Extent>, Vec<Vec<Option<u32>>>) {
+    let create_indexes = |used: &&SegmentUse| vec![None; used.segment.header.extents.len()];
+    let mut indexes = Vec::from_iter(uses.iter().map(create_indexes));
+    let mut extents: Vec<Extent> = Vec::new();
+    for &(input_index, source) in sources {
+        let first_block = extents.last().map_or(0, |last| last.blocks.end);
+        let extent = Extent {
+            blocks: first_block..first_block + source.blocks.len() as u32,
+            ..Extent::clone(source)
+        };
+        match extents.last_mut() {
+            Some(last) if is_continued(last, &extent) => last.append(extent),
+            _ => extents.push(extent),
+        }
+        indexes[input_index][source.index] = Some(extents.len() as u32 - 1);
     }
+    (extents, indexes)
 }

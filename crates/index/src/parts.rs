@@ -5,6 +5,7 @@ use crate::codec::Result;
 use crate::directory::Directory;
 use crate::section::Section;
 use crate::segment::Segment;
+use crate::template_rollup::{CLASS_COUNT, TemplateDirectory};
 use insitu_model::store::Work;
 
 /// The start of each run of one part, in ascending order. A run ends where the next starts, or with the file.
@@ -57,6 +58,11 @@ pub fn list_parts(segment: &Segment) -> Result<Vec<(u32, &'static str)>> {
             (header.shape_table.heads, "shape heads"),
             (header.block_table, "block table"),
         ]);
+        for class in 0..CLASS_COUNT {
+            let directory = TemplateDirectory::read(segment, class, &work)?.unwrap_or_default();
+            parts.extend(directory.pages.iter().flat_map(|page| page.list_sections()));
+            parts.push((header.template_directories[class], "pattern cells"));
+        }
         if let Some(rollup) = segment.decode_rollup()? {
             let sketches = rollup.fields.iter().filter_map(|field| field.sketches);
             parts.extend(sketches.map(|section| (section, "sketches")));

@@ -1,7 +1,7 @@
 //! A segment: one immutable index file, which covers ranges of any number of generations.
 //!
 //! ```text
-//! blocks and stripes | error lines | word directory | postings and stored lists | constant directory | choice lists
+//! template rollups | blocks and stripes | error lines | word directory | postings and stored lists | constant directory | choice lists
 //!        | template texts | shape table | block table | sketches | trace directory | header | footer
 //! ```
 //!
@@ -16,6 +16,7 @@ use super::rollup::{Rollup, RollupWriter};
 use super::section::{Section, SectionReader, SectionWriter};
 use super::shape_table::{ShapeHead, ShapeTable, TableSections};
 use super::summary::Summary;
+use super::template_rollup::{CLASS_COUNT, EncodedTable};
 use crate::chunk::{Chunk, Head};
 use insitu_model::store::Work;
 use rustix::fs::{Advice, fadvise};
@@ -28,7 +29,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Ends every segment. Its last byte is the format's version, and a file of another version counts as absent.
-const MAGIC: [u8; 8] = *b"insitu\0\x21";
+const MAGIC: [u8; 8] = *b"insitu\0\x22";
 /// The position of the header, and then [`MAGIC`].
 const FOOTER_BYTES: usize = 4 + MAGIC.len();
 
@@ -83,6 +84,8 @@ pub struct Header {
     pub(crate) block_table: Section,
     /// Compressed, since a week has many, and empty if the segment has none. It saves counts a read per segment.
     rollup: Vec<u8>,
+    /// By class of levels. Empty if the segment lacks that table.
+    pub(crate) template_directories: [Section; CLASS_COUNT],
 }
 
 impl Header {
@@ -270,33 +273,43 @@ pub struct SegmentWriter<W> {
     blocks: Vec<Block>,
     postings: PostingsWriter,
     rollup: RollupWriter,
+    template_directories: [Section; CLASS_COUNT],
+    /// Those of the template rollups.
+    template_bytes: u32,
     block_writer: BlockWriter,
     number_writer: NumberWriter,
 }
 
 impl<W: Write> SegmentWriter<W> {
-    pub fn new(output: W, dictionary: Dictionary) -> SegmentWriter<W> {
-        SegmentWriter {
-            sections: SectionWriter {
-                output,
-                position: 0,
-            },
+    pub(crate) fn new(
+        output: W,
+        dictionary: Dictionary,
+        template_tables: [Option<EncodedTable>; CLASS_COUNT],
+    ) -> Result<SegmentWriter<W>> {
+        let mut sections = SectionWriter {
+            output,
+            position: 0,
+        };
+        Ok(SegmentWriter {
+            template_directories: EncodedTable::write_all(template_tables, &mut sections)?,
+            template_bytes: sections.position,
+            sections,
             postings: PostingsWriter::new(&dictionary),
             rollup: RollupWriter::new(&dictionary),
             dictionary,
             blocks: Vec::new(),
             block_writer: BlockWriter::default(),
             number_writer: NumberWriter::default(),
-        }
+        })
     }
 
     pub fn get_block_count(&self) -> usize {
         self.blocks.len()
     }
 
-    /// What has been written, plus the postings and the last stripe.
+    /// What has been written after the template rollups, which have a budget of their own, plus the postings and the last stripe.
     pub fn get_size(&self) -> u64 {
-        u64::from(self.sections.position)
+        u64::from(self.sections.position - self.template_bytes)
             + (self.postings.get_size() + self.number_writer.get_size()) as u64
     }
 
@@ -358,6 +371,7 @@ impl<W: Write> SegmentWriter<W> {
             shape_table,
             block_table: self.sections.write_value(&self.blocks)?,
             rollup: self.rollup.write(&mut self.sections)?,
+            template_directories: self.template_directories,
             traces: write_traces(&mut self.sections)?,
         };
         header.write(self.sections)

@@ -5,7 +5,7 @@ pub mod differences;
 pub mod features;
 pub mod histogram;
 pub mod masking;
-mod merging;
+pub mod merging;
 pub mod templates;
 
 use insitu_query::Micros;

@@ -268,6 +268,7 @@ fn describe_event(event: &Event<'_>, line: &Line) -> EventText {
 /// Splits `com.example.Logger {user=7, tenant=3} - text` into the logger with its context, and the text. The context
 /// is one or more groups in brackets, or spans such as `request{id=7}:`, of which the last has a `key=value`.
 pub(crate) fn split_context(message: &str) -> Option<(&str, &str)> {
+    memchr::memchr2(b'[', b'{', message.as_bytes())?;
     let is_in_name = |character: char| character.is_alphanumeric() || "._$#:".contains(character);
     let after_name = message.trim_start_matches(is_in_name);
     let has_logger = message[..message.len() - after_name.len()].contains('.');

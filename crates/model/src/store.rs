@@ -167,6 +167,12 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
     /// Groups the matching events by the template of their message.
     fn count_templates(&self, filter: &Filter, window: Window) -> Templates;
 
+    /// Whether the index has the counts of so much of `window` that [`Self::count_templates`] takes about the time of a lookup.
+    /// It decides only how a long scan is split.
+    fn has_template_counts(&self, _filter: &Filter, _window: Window) -> bool {
+        false
+    }
+
     /// Visits the events in the window that match the filter and that `is_sampled` accepts, from several threads.
     fn visit_sample(
         &self,

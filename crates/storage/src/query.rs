@@ -126,6 +126,10 @@ impl Snapshot for NodeSnapshot {
         self.collect_templates(filter, window)
     }
 
+    fn has_template_counts(&self, filter: &Filter, window: Window) -> bool {
+        self.has_template_rollups(filter, window)
+    }
+
     fn visit_sample(
         &self,
         selection: (&Filter, Window),

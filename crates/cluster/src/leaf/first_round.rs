@@ -5,6 +5,7 @@ use super::slicer::{IndexUse, Slicer, Slicing, lacks_index};
 use super::{Leaf, NodeCall, Operator, Reply, ReplyMerger};
 use crate::resources::aggregate_memory::AggregateMemory;
 use insitu_memory::{Purpose, Rank, Reservation};
+use insitu_model::causes::Analysis;
 use insitu_model::coverage::{Gap, GapReason};
 use insitu_model::request::Operation;
 use insitu_model::store::demote_long_work;
@@ -57,11 +58,22 @@ impl ScanState {
     }
 }
 
+/// Whether the query is a `patterns` that the index answers. Each slice of it would read its ends from the logs.
+fn has_template_counts(leaf: &Leaf) -> bool {
+    matches!(
+        leaf.request.options.analysis,
+        Some(Analysis::Patterns { .. })
+    ) && (leaf.statement.get_filter()).is_some_and(|filter| {
+        (leaf.get_snapshot()).has_template_counts(filter, leaf.request.window)
+    })
+}
+
 impl IndexUse {
     fn from_query(leaf: &Leaf) -> IndexUse {
         match leaf.request.operation {
             Operation::Trace { .. } if leaf.statement.fields.ids.is_default() => IndexUse::Lookup,
             _ if leaf.statement.has_regex() => IndexUse::Nothing,
+            _ if has_template_counts(leaf) => IndexUse::Lookup,
             _ => IndexUse::Scan,
         }
     }

@@ -26,17 +26,29 @@ fn find_exponent(min_exponent: u8, first_second: i64, last_second: i64) -> u8 {
         .unwrap_or(min_exponent)
 }
 
+/// The exponent of the shortest buckets that cover `window`.
+pub fn find_window_exponent(window: Window) -> u8 {
+    let [first_second, last_second] =
+        [window.since, window.until - 1].map(|time| time.div_euclid(SECOND));
+    find_exponent(0, first_second, last_second)
+}
+
 impl Histogram {
     #[inline]
     pub fn add(&mut self, time: Micros) {
-        let second = time.div_euclid(SECOND);
+        self.add_count(time.div_euclid(SECOND), 1);
+    }
+
+    /// Adds `count` events to the bucket of `second`.
+    #[inline]
+    pub fn add_count(&mut self, second: i64, count: u64) {
         match self.buckets.last_mut() {
-            Some((number, count)) if *number == second >> self.exponent => *count += 1,
-            _ => self.add_count(second, 1),
+            Some((number, sum)) if *number == second >> self.exponent => *sum += count,
+            _ => self.add_to_other_bucket(second, count),
         }
     }
 
-    fn add_count(&mut self, second: i64, count: u64) {
+    fn add_to_other_bucket(&mut self, second: i64, count: u64) {
         let number = second >> self.exponent;
         match (self.buckets).binary_search_by_key(&number, |(number, _)| *number) {
             Ok(index) => self.buckets[index].1 += count,
@@ -74,11 +86,12 @@ impl Histogram {
         }
     }
 
-    /// The counts in the buckets of `window`, which contains all times. Histograms get equal buckets for one `window`.
-    pub fn build_series(&self, window: Window) -> Series {
+    /// The counts in the buckets of `window`, which contains all times. Histograms get equal buckets for one `window`, and
+    /// one `min_exponent` that none of theirs exceeds.
+    pub fn build_series(&self, window: Window, min_exponent: u8) -> Series {
         let first_second = window.since.div_euclid(SECOND);
         let last_second = (window.until - 1).div_euclid(SECOND);
-        let exponent = find_exponent(self.exponent, first_second, last_second);
+        let exponent = find_exponent(self.exponent.max(min_exponent), first_second, last_second);
         let first_number = first_second >> exponent;
         let mut counts = vec![0; ((last_second >> exponent) - first_number + 1) as usize];
         for (number, count) in &self.buckets {
@@ -119,10 +132,13 @@ mod tests {
             merged.merge(&part);
         }
         assert_eq!(merged, whole);
-        let series = whole.build_series(Window {
-            since: times[0],
-            until: times[499] + 1,
-        });
+        let series = whole.build_series(
+            Window {
+                since: times[0],
+                until: times[499] + 1,
+            },
+            0,
+        );
         for (index, &count) in (0..).zip(&series.counts) {
             let is_inside = |time: &&Micros| (**time - series.start) / series.step == index;
             assert_eq!(times.iter().filter(is_inside).count() as u64, count);

@@ -1,5 +1,5 @@
 //! A message's template: its text with each variable part replaced by [`WILDCARD`]. It depends on the event alone, so
-//! all nodes give the same, with or without an index.
+//! all nodes give the same, with or without an index. The index stores templates, so a change here needs a new version of it.
 
 use super::decode_text;
 use crate::display::split_context;

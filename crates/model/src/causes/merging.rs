@@ -3,9 +3,8 @@
 
 use super::decode_text;
 use super::masking::WILDCARD;
-use super::templates::{TemplateStats, merge_entry};
 use foldhash::HashMap;
-use insitu_query::Level;
+use std::collections::hash_map::Entry;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Fewer words at one position are more likely outcomes, such as `refused`, `reset` and `closed`.
@@ -20,7 +19,28 @@ const MAX_RARE_COUNT: u64 = 2;
 const MIN_ENDINGS: usize = 20;
 const MIN_PREFIX_WORDS: usize = 3;
 
-type Entries = HashMap<String, TemplateStats>;
+/// What is known of the events of one template.
+pub trait TemplateEvents {
+    fn get_count(&self) -> u64;
+
+    /// Whether one is a warning or an error.
+    fn is_severe(&self) -> bool;
+
+    fn merge(&mut self, other: Self)
+    where
+        Self: Sized;
+}
+
+pub fn merge_entry<T: TemplateEvents>(
+    entries: &mut HashMap<String, T>,
+    template: String,
+    stats: T,
+) {
+    match entries.entry(template) {
+        Entry::Occupied(entry) => entry.into_mut().merge(stats),
+        Entry::Vacant(entry) => drop(entry.insert(stats)),
+    }
+}
 
 /// The index of a word that may be masked in the low [`INDEX_BITS`], and above them a hash of the words that stay.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -41,7 +61,7 @@ impl Context {
 
 /// One way to merge templates.
 struct Rule {
-    list_contexts: fn(&str, &TemplateStats) -> Vec<Context>,
+    list_contexts: fn(&str, &dyn TemplateEvents) -> Vec<Context>,
     /// The number of templates that must share a context.
     min_count: usize,
     /// A template is masked in the context that has the highest rank of its number of templates and its index.
@@ -72,7 +92,7 @@ fn list_words(template: &str) -> impl Iterator<Item = (&[u8], u64)> {
 }
 
 /// The contexts in which one word of `template` is masked.
-fn list_word_contexts(template: &str, stats: &TemplateStats) -> Vec<Context> {
+fn list_word_contexts(template: &str, stats: &dyn TemplateEvents) -> Vec<Context> {
     let mut words = Vec::with_capacity(template.len() / 2 + 1);
     words.extend(list_words(template).map(|(word, hash)| {
         let has_letter = || {
@@ -86,7 +106,7 @@ fn list_word_contexts(template: &str, stats: &TemplateStats) -> Vec<Context> {
         )
     }));
     // A failure is no variant of a success.
-    let seed = u64::from(stats.level >= Some(Level::Warn));
+    let seed = u64::from(stats.is_severe());
     let sum = (words.iter()).fold(seed, |sum, (_, hash, _)| sum.wrapping_add(*hash));
     let constant_count = (words.iter())
         .filter(|(_, _, is_constant)| *is_constant)
@@ -103,8 +123,8 @@ fn list_word_contexts(template: &str, stats: &TemplateStats) -> Vec<Context> {
 }
 
 /// The contexts in which a rare `template` is masked from one word to its end.
-fn list_ending_contexts(template: &str, stats: &TemplateStats) -> Vec<Context> {
-    if stats.count > MAX_RARE_COUNT {
+fn list_ending_contexts(template: &str, stats: &dyn TemplateEvents) -> Vec<Context> {
+    if stats.get_count() > MAX_RARE_COUNT {
         return Vec::new();
     }
     let contexts = list_words(template)
@@ -140,8 +160,8 @@ fn count_frequent_contexts<'a>(
 }
 
 /// Masks each template that shares a context with enough others, until none does or `rule.max_passes` have run.
-fn apply_rule(entries: &mut Entries, rule: &Rule) {
-    let describe = |template: &String, stats: &TemplateStats| {
+fn apply_rule<T: TemplateEvents>(entries: &mut HashMap<String, T>, rule: &Rule) {
+    let describe = |template: &String, stats: &T| {
         let contexts = (rule.list_contexts)(template, stats);
         (!contexts.is_empty()).then(|| (template.clone(), contexts))
     };
@@ -179,7 +199,7 @@ fn apply_rule(entries: &mut Entries, rule: &Rule) {
     }
 }
 
-pub(super) fn merge_variants(mut entries: Entries) -> Entries {
+pub fn merge_variants<T: TemplateEvents>(mut entries: HashMap<String, T>) -> HashMap<String, T> {
     apply_rule(&mut entries, &WORD_RULE);
     apply_rule(&mut entries, &ENDING_RULE);
     entries

@@ -1,7 +1,7 @@
 //! Mergeable counts of message templates, and the rows of `insitu patterns`.
 
 use super::histogram::{Histogram, Series};
-use super::merging::merge_variants;
+use super::merging::{TemplateEvents, merge_entry, merge_variants};
 use crate::record::{EventId, Line, LineKey};
 use crate::store::ParsedEvent;
 use compact_str::CompactString;
@@ -9,10 +9,9 @@ use foldhash::HashMap;
 use insitu_query::time::Window;
 use insitu_query::{Level, Micros};
 use serde::{Deserialize, Serialize};
-use std::collections::hash_map::Entry;
 
 /// The limit on the templates of one node or subtree, which take about 50 MB.
-const MAX_TEMPLATES: usize = 100_000;
+pub const MAX_TEMPLATES: usize = 100_000;
 /// A template lists the first of its services in alphabetical order.
 const MAX_SERVICES: usize = 16;
 const MAX_SERVICE_BYTES: usize = 128;
@@ -70,25 +69,19 @@ impl TemplateStats {
     #[inline]
     pub fn add_event(&mut self, time: Micros, id: EventId) {
         self.count += 1;
-        self.first_seen = self.first_seen.min(time);
-        self.log_start = self.log_start.min(time);
-        if (time, id) > (self.newest.time, self.newest.id) {
-            self.newest.time = time;
-            self.newest.id = id;
-        }
+        self.add_bounds(time, time, id);
         self.histogram.add(time);
     }
 
-    pub(super) fn merge(&mut self, other: TemplateStats) {
-        self.count += other.count;
-        self.first_seen = self.first_seen.min(other.first_seen);
-        if other.newest > self.newest {
-            self.newest = other.newest;
+    /// Records that some event has `first_time`, and that the event `newest_id` has `newest_time`.
+    #[inline]
+    pub fn add_bounds(&mut self, first_time: Micros, newest_time: Micros, newest_id: EventId) {
+        self.first_seen = self.first_seen.min(first_time);
+        self.log_start = self.log_start.min(first_time);
+        if (newest_time, newest_id) > (self.newest.time, self.newest.id) {
+            self.newest.time = newest_time;
+            self.newest.id = newest_id;
         }
-        self.level = self.level.max(other.level);
-        (other.services.into_iter()).for_each(|service| self.add_service(service));
-        self.histogram.merge(&other.histogram);
-        self.log_start = self.log_start.min(other.log_start);
     }
 
     fn add_service(&mut self, service: CompactString) {
@@ -107,14 +100,25 @@ impl TemplateStats {
     }
 }
 
-pub(super) fn merge_entry(
-    entries: &mut HashMap<String, TemplateStats>,
-    template: String,
-    stats: TemplateStats,
-) {
-    match entries.entry(template) {
-        Entry::Occupied(entry) => entry.into_mut().merge(stats),
-        Entry::Vacant(entry) => drop(entry.insert(stats)),
+impl TemplateEvents for TemplateStats {
+    fn get_count(&self) -> u64 {
+        self.count
+    }
+
+    fn is_severe(&self) -> bool {
+        self.level >= Some(Level::Warn)
+    }
+
+    fn merge(&mut self, other: TemplateStats) {
+        self.count += other.count;
+        self.first_seen = self.first_seen.min(other.first_seen);
+        if other.newest > self.newest {
+            self.newest = other.newest;
+        }
+        self.level = self.level.max(other.level);
+        (other.services.into_iter()).for_each(|service| self.add_service(service));
+        self.histogram.merge(&other.histogram);
+        self.log_start = self.log_start.min(other.log_start);
     }
 }
 
@@ -176,14 +180,14 @@ impl Templates {
             self.count_error = 1;
         }
         if is_full {
-            self.evict_rarest();
+            self.evict_rarest(MAX_TEMPLATES / 4 * 3);
         }
     }
 
-    /// Leaves at most three quarters of [`MAX_TEMPLATES`].
-    fn evict_rarest(&mut self) {
+    /// Leaves at most `max_length` templates.
+    pub fn evict_rarest(&mut self, max_length: usize) {
         let mut counts = Vec::from_iter(self.entries.values().map(|stats| stats.count));
-        if let Some(index) = counts.len().checked_sub(MAX_TEMPLATES / 4 * 3 + 1) {
+        if let Some(index) = counts.len().checked_sub(max_length + 1) {
             let max_evicted_count = *counts.select_nth_unstable(index).1;
             (self.entries).retain(|_, stats| stats.count > max_evicted_count);
             self.entries.shrink_to_fit();

@@ -19,6 +19,9 @@ const MAX_SHARE_COUNTS: [usize; 2] = [4, 6];
 const MAX_EXPANSION: u64 = 4;
 const MIN_RESERVED_BYTES: u64 = 1 << 20;
 
+/// The peak of merging template rollups, which ends before the dictionaries are read. It is at most half of the inputs' size.
+const MAX_TEMPLATE_MERGE_BYTES: u64 = 24 << 20;
+
 /// What one builder is for.
 #[derive(Clone, Copy)]
 pub struct BuildRequest {
@@ -110,8 +113,10 @@ impl Builders {
         let dictionary_sizes = segments.clone().map(|it| it.header.dictionary_size);
         let dictionary_bytes = dictionary_sizes.sum::<u64>() * u64::from(has_dictionaries);
         let input_bytes = segments.map(|segment| segment.reader.length).sum::<u64>();
+        let template_bytes =
+            (input_bytes / 2).min(MAX_TEMPLATE_MERGE_BYTES) * u64::from(has_dictionaries);
         self.reserve_memory(
-            2 * BASE_BYTES + dictionary_bytes,
+            2 * BASE_BYTES + dictionary_bytes.max(template_bytes),
             input_bytes + dictionary_bytes,
         )
     }

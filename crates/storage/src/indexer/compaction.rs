@@ -98,7 +98,7 @@ pub fn choose_compactions<'a>(
     };
     // A stage starts only when the earlier ones have nothing to do.
     let stages: [&dyn Fn(IsFree<'_>) -> _; 3] = [
-        &|is_free| choose_merge(uses, is_free, &partitions, phase, quota),
+        &|is_free| choose_merge(layout, uses, is_free, &partitions, phase, quota),
         &|is_free| {
             let used = uses.iter().filter(is_free).find(has_redundant_directory);
             used.map(Compaction::DropTraceDirectory)
@@ -129,6 +129,7 @@ pub fn choose_compactions<'a>(
 }
 
 fn choose_merge<'a>(
+    layout: &Layout,
     uses: &'a [SegmentUse],
     is_free: IsFree<'_>,
     partitions: &Partitions,
@@ -158,7 +159,7 @@ fn choose_merge<'a>(
     (uses.iter().filter(is_free))
         .find(|used| is_mostly_unused(used, quota))
         .map(|used| vec![used])
-        .or_else(|| choose_merge_inputs(&recent, phase, quota))
+        .or_else(|| choose_merge_inputs(layout, &recent, phase, quota))
         .map(Compaction::Merge)
         .or_else(choose_past_compaction)
 }
@@ -216,6 +217,7 @@ fn choose_partition_inputs<'a>(
 
 /// `uses` are the recent segments, oldest first.
 fn choose_merge_inputs<'a>(
+    layout: &Layout,
     uses: &[&'a SegmentUse],
     phase: Phase,
     quota: u64,
@@ -235,11 +237,18 @@ fn choose_merge_inputs<'a>(
         ],
         Phase::AfterBackfill => vec![(0..1, FAN_IN), (1..4, 2)],
     };
+    // The ends of a backfill's slices can be as short as the seconds of a live file, but an archive gets no more of them.
+    let find_tier = |used: &SegmentUse| {
+        let mut files = used.extents.iter().map(|(index, _)| &layout.files[*index]);
+        let is_final = phase == Phase::AfterBackfill
+            && files.all(|file| file.content.generation.is_compressed);
+        get_tier(used).max(usize::from(is_final))
+    };
     tiers.into_iter().find_map(|(tiers, min_count)| {
         let candidates: Vec<&SegmentUse> = uses
             .iter()
             .copied()
-            .filter(|used| tiers.contains(&get_tier(used)))
+            .filter(|used| tiers.contains(&find_tier(used)))
             .collect();
         let count_fitting = |run: &[&SegmentUse]| count_fitting(run, quota);
         // The first tier has the seconds of live files, between which a quiet log has gaps.

@@ -130,11 +130,23 @@ impl NodeSnapshot {
     }
 
     pub(super) fn select_in_windows(&self, selection: &Selection<'_>, sink: &dyn Sink) {
+        let segments = self.segments.iter();
+        let segments = segments.filter(|used| !sink.skips_segment(used));
+        let list_scan_tasks = || self.list_scan_tasks(selection.get_window());
+        self.select_from_segments(segments, list_scan_tasks, selection, sink);
+    }
+
+    /// Selects from the extents of `segments`, and from the content of `list_scan_tasks`.
+    pub(super) fn select_from_segments<'a>(
+        &'a self,
+        segments: impl Iterator<Item = &'a SegmentUse>,
+        list_scan_tasks: impl FnOnce() -> Vec<ScanTask<'a>>,
+        selection: &Selection<'_>,
+        sink: &dyn Sink,
+    ) {
         let window = selection.get_window();
         let predicates = Predicates::new(selection, self.shared.fingerprint_seed);
-        let segments: Vec<&SegmentUse> = self
-            .segments
-            .iter()
+        let segments: Vec<&SegmentUse> = segments
             .filter(|used| {
                 used.window.overlaps(window)
                     && (used.extents.iter())
@@ -146,7 +158,7 @@ impl NodeSnapshot {
         let ControlFlow::Continue(mut segments) = cached.replay_segments(segments) else {
             return;
         };
-        let mut scan_tasks = self.list_scan_tasks(window);
+        let mut scan_tasks = list_scan_tasks();
         if selection.undecided_aspects != 0 {
             scan_tasks.retain(|task| {
                 (self.find_times(task)).is_none_or(|times| selection.may_have_marks(times))

@@ -426,7 +426,8 @@ fn outlines_of_the_short_archives_of_several_streams_end_as_one_full_segment() {
         count_matches(&*store, "retrying"),
         (4 * HOUR_COUNT * LINE_COUNT / 50, 0)
     );
-    assert_eq!(list_segments(&node.index.directory).len(), 1);
+    // The lag is 0 before the last merge has ended.
+    wait_until(|| list_segments(&node.index.directory).len() == 1);
 }
 
 #[test]

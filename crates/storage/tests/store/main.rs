@@ -26,6 +26,7 @@ mod sample;
 mod shared_directories;
 mod stem_services;
 mod support;
+mod template_rollups;
 mod tuple_cache;
 mod unindexed;
 mod wide_events;

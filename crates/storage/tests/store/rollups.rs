@@ -15,8 +15,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 /// The first timestamp of a [`LogGenerator`].
-const FIRST_TIME: i64 = 1_700_010_000 * SECOND;
-const FILTERS: [&str; 11] = [
+pub const FIRST_TIME: i64 = 1_700_010_000 * SECOND;
+pub const FILTERS: [&str; 11] = [
     "*",
     "*",
     "level>=warn",
@@ -147,7 +147,7 @@ fn assert_equal_stores(actual: &dyn LogStore, expected: &dyn LogStore, seed: u64
 }
 
 /// Writes `content` as two generations, the older one compressed.
-fn write_stream(logs: &Path, name: &str, content: &[u8]) {
+pub fn write_stream(logs: &Path, name: &str, content: &[u8]) {
     let middle = content.len() / 2;
     let end = middle + memchr::memchr(b'\n', &content[middle..]).unwrap() + 1;
     write_log(&logs.join(format!("{name}.log.2.gz")), &content[..end]);

@@ -41,6 +41,8 @@ pub(super) async fn list_templates(
         until: stats.newest.time + 1,
     });
     let extent = extents.reduce(Window::unite).unwrap_or(Window::at(0));
+    let exponents = ranked.iter().map(|(_, stats)| stats.histogram.exponent);
+    let exponent = exponents.max().unwrap_or(0);
     pass.summary.first_seen = (!ranked.is_empty()).then_some(extent.since);
     // A row merges any number of variants, so `count_error` is no bound for it.
     if count_error > 0 {
@@ -106,7 +108,7 @@ pub(super) async fn list_templates(
                 last_seen: stats.newest.time,
                 level: stats.level,
                 services: stats.services.clone(),
-                series: stats.histogram.build_series(extent),
+                series: stats.histogram.build_series(extent, exponent),
                 example: examples.remove(&stats.newest),
                 is_possibly_old: are_all_possibly_old || lacks_evidence(stats),
             }))

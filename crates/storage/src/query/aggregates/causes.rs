@@ -1,5 +1,7 @@
 //! Reads events for `patterns` and `compare`: all matches of a filter, or a sample of them.
 
+mod template_plan;
+mod template_rollups;
 mod templates;
 
 use crate::content::located::LocatedReader;

@@ -8,10 +8,10 @@ use insitu_index::codec::Result;
 use insitu_index::rollup::{Cell, CellService, FieldSketch, Rollup, SLOT_LENGTH};
 use insitu_model::aggregate::{AggregateSpec, Sketch, pack_elements};
 use insitu_model::store::Work;
-use insitu_query::Micros;
 use insitu_query::filter::{Filter, SourceFields, Target, Test};
 use insitu_query::names::{is_same_name, is_within_name};
 use insitu_query::time::Window;
+use insitu_query::{Level, Micros};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 
@@ -36,32 +36,67 @@ pub struct RollupMatches {
     pub remaining_windows: Vec<Window>,
 }
 
-/// Whether `target` has one value in a cell, if no event has a field of its name.
-fn is_cell_target(target: &Target) -> bool {
+/// Whether `target` has one value in a cell, if no event has a field of its name. An event's own field is rarely a label of
+/// one of `sources` too.
+fn is_cell_target<'a>(
+    target: &Target,
+    mut sources: impl Iterator<Item = &'a SourceFields>,
+) -> bool {
     matches!(
         target,
-        Target::Level | Target::Service | Target::Node | Target::Path | Target::Named(_)
-    )
+        Target::Level | Target::Service | Target::Node | Target::Path
+    ) || sources.any(|source| target.is_label_of(source))
+}
+
+/// Whether a [`CellKey`] can decide `filter` for files with `sources`, if no event has a field with the name of a label.
+pub fn has_only_cell_tests<'a>(
+    filter: &Filter,
+    sources: impl Iterator<Item = &'a SourceFields> + Clone,
+) -> bool {
+    filter.get_predicates().iter().all(|predicate| {
+        is_cell_target(&predicate.target, sources.clone())
+            && !matches!(predicate.test, Test::LoggedMessage(_))
+    })
+}
+
+/// What the events of a cell have in common.
+#[derive(Clone, Copy)]
+pub struct CellKey<'a> {
+    /// As the events name it. `None` if the rollup does not know it.
+    pub service: Option<Option<&'a [u8]>>,
+    pub level: Option<Level>,
+    pub has_anonymous_fields: bool,
+}
+
+impl CellKey<'_> {
+    fn from_cell<'a>(rollup: &'a Rollup, cell: &Cell) -> CellKey<'a> {
+        CellKey {
+            service: match cell.service {
+                CellService::Absent => Some(None),
+                CellService::Listed(index) => Some(Some(&rollup.services[index as usize])),
+                CellService::Unknown => None,
+            },
+            level: cell.level,
+            has_anonymous_fields: cell.has_anonymous_fields,
+        }
+    }
 }
 
 /// The value of a target that passes [`is_cell_target`]. `None` if the rollup does not know it.
 fn find_cell_value<'a>(
     target: &Target,
-    (rollup, cell): (&'a Rollup, &Cell),
+    cell: CellKey<'a>,
     source: &'a SourceFields,
 ) -> Option<Option<&'a [u8]>> {
     match (target, cell.service) {
         (Target::Level, _) => Some(cell.level.map(|level| level.as_str().as_bytes())),
-        (Target::Service, CellService::Listed(index)) => {
-            Some(Some(&rollup.services[index as usize]))
-        }
-        (Target::Service, CellService::Unknown) => None,
+        (Target::Service, None | Some(Some(_))) => cell.service,
         (Target::Named(_), _) if cell.has_anonymous_fields => None,
         _ => Some(target.get_source_value(source)),
     }
 }
 
-fn decide_cell(filter: &Filter, cell: (&Rollup, &Cell), source: &SourceFields) -> Option<bool> {
+pub fn decide_cell(filter: &Filter, cell: CellKey<'_>, source: &SourceFields) -> Option<bool> {
     filter.evaluate(&mut |predicate| {
         let value = find_cell_value(&predicate.target, cell, source)?;
         Some(value.is_some_and(|value| predicate.test.matches(value)))
@@ -126,7 +161,11 @@ fn replace_cut_cells(
 ) -> Result<()> {
     let may_match = |cell: &Cell| {
         used.find_file(cell.first_block).is_some_and(|index| {
-            decide_cell(filter, (rollup, cell), files[index].get_fields()) != Some(false)
+            decide_cell(
+                filter,
+                CellKey::from_cell(rollup, cell),
+                files[index].get_fields(),
+            ) != Some(false)
         })
     };
     let is_cut = |cell: &&Cell| {
@@ -174,11 +213,10 @@ impl RollupMatches {
         let predicates = filter.get_predicates();
         let targets = || predicates.iter().map(|it| &it.target).chain(keys);
         let list_sources = || used.extents.iter().map(|it| files[it.0].get_fields());
-        // An event's own field is rarely a label too, and a label is a summand where the event has no such field.
+        // A label is a summand where the event has no such field.
         let is_label = |target: &Target| list_sources().any(|source| target.is_label_of(source));
-        if !targets().all(is_cell_target)
-            || targets().any(|target| matches!(target, Target::Named(_)) && !is_label(target))
-            || (predicates.iter()).any(|it| matches!(it.test, Test::LoggedMessage(_)))
+        if !has_only_cell_tests(filter, list_sources())
+            || !keys.iter().all(|key| is_cell_target(key, list_sources()))
             || summed_name.is_some() && is_label(&selection.projection.targets[0])
         {
             return Ok(None);
@@ -215,7 +253,7 @@ impl RollupMatches {
             let file = &files[file_index];
             let source = file.get_fields();
             let verdict = match times.overlaps(window) {
-                true => decide_cell(filter, (&rollup, cell), source),
+                true => decide_cell(filter, CellKey::from_cell(&rollup, cell), source),
                 false => Some(false),
             };
             if verdict == Some(false) {
@@ -225,7 +263,9 @@ impl RollupMatches {
                 && window.intersect(times) == times
                 && get_bucket(times.since) == get_bucket(times.until - 1)
                 && !file.may_hide_events(cell.first_offset, cell.get_times())
-                && (keys.iter()).all(|key| find_cell_value(key, (&rollup, cell), source).is_some())
+                && (keys.iter()).all(|key| {
+                    find_cell_value(key, CellKey::from_cell(&rollup, cell), source).is_some()
+                })
                 && !(summed_name.is_some() && cell.has_anonymous_fields)
                 && values.get(&index).is_none_or(|it| !it.is_incomplete);
             match is_answered {
@@ -284,7 +324,7 @@ impl RollupMatches {
                 continue;
             }
             for group in groups {
-                let cell = (&self.rollup, &self.rollup.cells[group.cell_index]);
+                let cell = CellKey::from_cell(&self.rollup, &self.rollup.cells[group.cell_index]);
                 let pack_value = |key: &Target| -> Value {
                     let value = find_cell_value(key, cell, file.get_fields());
                     pack_elements(value.flatten().into_iter())

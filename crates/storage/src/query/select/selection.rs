@@ -5,6 +5,7 @@ use crate::pool::{Cost, TASK_COST};
 use crate::query::aggregates::value_counts::ValueCounts;
 use crate::snapshot::log_file::LogFile;
 use insitu_formats::Event;
+use insitu_index::SegmentUse;
 use insitu_index::dictionary::Attributes;
 use insitu_index::events::{LocatedEvent, Locator, TimeRange};
 use insitu_model::aggregate::{
@@ -124,6 +125,11 @@ pub trait Sink: Sync {
     /// What the sink needs to know of matches that all lie in `window`.
     fn get_demand(&self, _window: Window) -> Demand {
         Demand::Matches
+    }
+
+    /// Whether the sink gets the matches of `used` in another way.
+    fn skips_segment(&self, _used: &SegmentUse) -> bool {
+        false
     }
 
     /// A batch is flushed after the block that brings it to this many matches.

@@ -1,12 +1,16 @@
-//! Counts the templates of `patterns`. A row whose shape decides its template is not read from the log.
+//! Counts the templates of `patterns`. It takes what it can from the template rollups, and of the rest, a row whose shape
+//! decides its template is not read from the log.
 
 use super::build_parsed_event;
+use super::template_plan::TemplatePlan;
+use super::template_rollups::RollupCounter;
 use crate::query::aggregates::permit::{AggregateSize, LargeAggregatePermit};
 use crate::query::node_snapshot::NodeSnapshot;
 use crate::query::select::block_rows::{BlockRows, RowMatch};
 use crate::query::select::selection::{Batch, Demand, Projection, Selection, Sink};
 use crate::snapshot::log_file::LogFile;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
+use insitu_index::SegmentUse;
 use insitu_index::dictionary::{Dictionary, FieldKey, Kind, PLACEHOLDER, Shape};
 use insitu_index::events::LocatedEvent;
 use insitu_model::causes::masking::{
@@ -30,6 +34,8 @@ const MAX_TEMPLATES_WITHOUT_PERMIT: usize = 4_000;
 const MIN_HUGE_TEMPLATE_COUNT: usize = 25_000;
 /// A thread with fewer templates keeps them.
 const MIN_MERGED_TEMPLATES: usize = 1_000;
+/// A count that the rollups leave more log than this is split into slices, like any other scan of an index.
+const MAX_UNSLICED_BYTES: u64 = 2_500 << 20;
 /// In place of a shape's class: its events must be parsed, or the shape has not occurred yet.
 const NEEDS_LOG: u32 = u32::MAX - 1;
 const UNRESOLVED: u32 = u32::MAX;
@@ -61,12 +67,27 @@ struct TemplateCounter<'a> {
     permit: &'a LargeAggregatePermit,
     /// The oldest time of each stream.
     log_starts: HashMap<u32, Micros>,
+    /// See [`TemplatePlan::segment_ids`].
+    planned_segment_ids: &'a HashSet<u64>,
     threads: ThreadLocal<RefCell<ThreadCounts>>,
     unmerged_count: AtomicUsize,
     total: Mutex<Templates>,
 }
 
+/// Returns whether the query may hold `template_count` templates.
+fn reserve_memory(permit: &LargeAggregatePermit, template_count: usize) -> bool {
+    if template_count > MIN_HUGE_TEMPLATE_COUNT {
+        return permit.try_acquire(AggregateSize::Huge);
+    }
+    template_count <= MAX_TEMPLATES_WITHOUT_PERMIT || permit.try_acquire(AggregateSize::Large)
+}
+
 impl NodeSnapshot {
+    pub fn has_template_rollups(&self, filter: &Filter, window: Window) -> bool {
+        let plan = TemplatePlan::create(self, filter, window.exclude_far_future(self.time));
+        !plan.tables.is_empty() && plan.remaining_bytes <= MAX_UNSLICED_BYTES
+    }
+
     pub fn collect_templates(&self, filter: &Filter, window: Window) -> Templates {
         self.retry_on_damage(|| {
             let permit = LargeAggregatePermit::default();
@@ -86,12 +107,16 @@ impl NodeSnapshot {
             let start = log_starts.entry(file.stream_index).or_insert(since);
             *start = since.min(*start);
         }
+        let plan = TemplatePlan::create(self, filter, window.exclude_far_future(self.time));
+        let rollup_templates = RollupCounter::new(&plan, &log_starts)
+            .count_templates(self, |count| reserve_memory(permit, count));
         let counter = TemplateCounter {
             permit,
             log_starts,
+            planned_segment_ids: &plan.segment_ids,
             threads: ThreadLocal::new(),
             unmerged_count: AtomicUsize::new(0),
-            total: Mutex::default(),
+            total: Mutex::new(rollup_templates),
         };
         let selection = Selection {
             visit: Some(&|file, located| counter.add_event(file, located)),
@@ -99,6 +124,13 @@ impl NodeSnapshot {
             needs_locators: true,
             ..Selection::from_filter(filter, window, Projection::default())
         };
+        for (&(since, until), parts) in &plan.remaining_parts {
+            let selection = Selection {
+                steps: vec![(filter, Window { since, until })],
+                ..selection.clone()
+            };
+            self.select_from_segments(parts.iter(), Vec::new, &selection, &counter);
+        }
         self.select_matches(&selection, &counter);
         let projection = Projection {
             targets: vec![Target::Level, Target::Service, Target::Message],
@@ -106,6 +138,8 @@ impl NodeSnapshot {
         };
         self.report_undecided_matches(&Selection::from_filter(filter, window, projection));
         let mut total = counter.total.into_inner();
+        // It applies the limit to the templates of the rollups.
+        total.merge(Templates::default());
         for counts in counter.threads {
             let mut counts = counts.into_inner();
             counts.flush_rows();
@@ -119,6 +153,10 @@ impl NodeSnapshot {
 impl Sink for TemplateCounter<'_> {
     fn accept(&self, _file: &LogFile, _batch: &mut Batch) -> ControlFlow<()> {
         ControlFlow::Continue(())
+    }
+
+    fn skips_segment(&self, used: &SegmentUse) -> bool {
+        self.planned_segment_ids.contains(&used.segment.id)
     }
 
     fn get_demand(&self, _window: Window) -> Demand {
@@ -188,11 +226,7 @@ impl TemplateCounter<'_> {
         let added_count = template_count - counts.reported_count;
         counts.reported_count = template_count;
         let unmerged_count = self.unmerged_count.fetch_add(added_count, Relaxed);
-        if unmerged_count > MIN_HUGE_TEMPLATE_COUNT {
-            self.permit.try_acquire(AggregateSize::Huge);
-        } else if unmerged_count > MAX_TEMPLATES_WITHOUT_PERMIT {
-            self.permit.try_acquire(AggregateSize::Large);
-        }
+        reserve_memory(self.permit, unmerged_count);
         if unmerged_count > MAX_UNMERGED_TEMPLATES {
             (self.total.lock()).merge(std::mem::take(&mut counts.templates));
             (self.unmerged_count).fetch_sub(std::mem::take(&mut counts.reported_count), Relaxed);
