@@ -110,3 +110,8 @@ A step with about 2.5 million trace IDs (`--mix broad`) had its first page after
 
 `insitu-bench incident --cpu-slowdown 2 --load-seed 7` on 32 idle cores, one run: 177, 295 and 450 ms at p50, p90 and p99, and 264 of 500 final answers within 30 s. None was refused, shed or wrong.
 The count took 67 ms at p50 and the fetch 80, and both mostly waited last for a payment or checkout host. An earlier build had 126 and 192 ms, no p99 and 301 final answers, with a fetch of 44 ms, on another day and machine.
+
+## Further questions for many machines
+
+1. On 17 machines: does TCP's congestion control explain the transit? The machines use BBR, which paces by an estimate that a busy host's late acknowledgements may lower. A loopback has no such delays.
+2. On 1,000 machines: do [fewer route searches](slow-hosts.md), cheaper later passes and fewer bytes remove the tail, and what is the longest phase then?
