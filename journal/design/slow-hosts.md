@@ -43,3 +43,9 @@ The collapse in a calm fleet remains, and is a known issue. A limit on searches 
 
 On the same machines, the count round waited last for a dead agent in 145 of 500 queries, since each coordinator searched all routes again every 7 s. A node that has refused before now counts as slow at once,
 so only the final pass waits for the search. In the simulation, the first revision takes the healthy 100 ms plus at most 20, instead of 239.
+
+## Fewer polls
+
+A caller polled at a quarter of its call's age, and at least every 10 ms. On busy hosts a round takes about 100 ms, so the polls outnumbered the calls, and took a third of a coordinator's CPU time at 1,000 nodes.
+The period is now the whole age, up to 60 ms. With 300 simulated nodes and calls of 100 ms, a query had 8,672 messages, against 1,495 without polls. A limit of 100 ms gave 5,083, but that variant also
+slowed the check of a node's own disk, and failed two tests of timing. A node that stalls between 20 and 240 ms into a call is now noticed up to 45 ms later.

@@ -115,3 +115,16 @@ The count took 67 ms at p50 and the fetch 80, and both mostly waited last for a 
 
 1. On 17 machines: does TCP's congestion control explain the transit? The machines use BBR, which paces by an estimate that a busy host's late acknowledgements may lower. A loopback has no such delays.
 2. On 1,000 machines: do [fewer route searches](slow-hosts.md), cheaper later passes and fewer bytes remove the tail, and what is the longest phase then?
+
+## Congestion control on 17 machines
+
+A Python program asked for random bytes on connections that had been idle for about 10 s. All hosts were 60% busy, and three senders saturated. Each cell is p50 / p90 of 36 transfers, in ms.
+
+| Transfer to one host | BBR, the default there | Reno | CUBIC |
+| --- | --- | --- | --- |
+| 130 kB from each of 16 | 16 / 28 | 33 / 60 | 25 / 66 |
+| 1.5 MB from one | 22 / 67 | 39 / 106 | 43 / 123 |
+| 200 kB from a saturated one | 5 / 6 | 9 / 14 | 9 / 13 |
+| 1 kB from each of 16 | 5 / 19 | 5 / 13 | 7 / 27 |
+
+My guess was wrong: BBR is the fastest. A fleet with Linux's usual CUBIC will have slower rounds than the measured ones. The count's 4 MB explain about 35 ms of its round, so most of the transit is the agents' own work on messages.

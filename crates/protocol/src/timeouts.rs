@@ -12,6 +12,8 @@ const fn from_millis(count: u64) -> Duration {
 
 /// A call that takes less time costs no poll. The period then grows with the call's age.
 pub const MIN_POLL_PERIOD: Duration = from_millis(10);
+/// Up to this, the period is the call's whole age, and then a quarter of it.
+pub const MAX_EARLY_POLL_PERIOD: Duration = from_millis(60);
 pub const MAX_POLL_PERIOD: Duration = from_millis(100);
 /// A node that calls no other is polled less often in a call that takes many seconds, since it may have a hundred.
 /// This adds to its stall timeout.

@@ -1,8 +1,8 @@
 //! Polls a peer that owes an answer, and measures its silence.
 
 use crate::timeouts::{
-    MAX_LEASED_POLL_PERIOD, MAX_POLL_PERIOD, MIN_LEASED_CALL_AGE, MIN_POLL_PERIOD,
-    STALLED_TICK_PERIOD,
+    MAX_EARLY_POLL_PERIOD, MAX_LEASED_POLL_PERIOD, MAX_POLL_PERIOD, MIN_LEASED_CALL_AGE,
+    MIN_POLL_PERIOD, STALLED_TICK_PERIOD,
 };
 use futures::StreamExt;
 use futures::future::OptionFuture;
@@ -149,6 +149,8 @@ impl<T> Watch<T> {
             let age = self.started.elapsed();
             self.ticker = Ticker::new(MIN_POLL_PERIOD);
             self.ticker.adapt_to_age(age, self.max_poll_period);
+            // On busy hosts, each poll delays the round that it watches.
+            self.ticker.period = self.ticker.period.max(age.min(MAX_EARLY_POLL_PERIOD));
             if let Some(take_lease) =
                 (self.pacing.take_lease).take_if(|_| age >= MIN_LEASED_CALL_AGE)
             {

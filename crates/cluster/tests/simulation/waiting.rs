@@ -4,6 +4,7 @@ use crate::checker::check_answer;
 use crate::fleet::*;
 use crate::revisions::{list_incomplete_nodes, read_revisions, with_revisions};
 use futures::future::{join, join_all};
+use insitu_cluster::Limits;
 use insitu_model::record::Status;
 use std::sync::Arc;
 use std::time::Duration;
@@ -121,4 +122,21 @@ fn final_passes_of_many_waiting_queries_are_spread() {
             assert!(count <= 12 && *interval < 49, "{intervals:?}");
         }
     });
+}
+
+/// The messages between 300 agents for a query in which each call takes `scan_duration`.
+async fn count_query_messages(scan_duration: Duration) -> u64 {
+    let fleet = Fleet::new(1, generate_events(1, 300, 50), Limits::default());
+    let fleet = fleet.start_agents_without_pings().await;
+    (0..300).for_each(|node| fleet.slow_down_scans(node, scan_duration));
+    fleet.run_query(0, &build_traces_request(FLAGSHIP)).await;
+    fleet.switch.state.lock().message_count
+}
+
+#[test]
+fn round_of_100_ms_costs_at_most_four_polls_of_each_node() {
+    let counts =
+        [0, 100].map(|millis| simulate(count_query_messages(Duration::from_millis(millis))));
+    // Two rounds, and each poll has an answer.
+    assert!(counts[1] - counts[0] <= 300 * 2 * 4 * 2, "{counts:?}");
 }
