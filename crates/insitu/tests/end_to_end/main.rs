@@ -12,6 +12,7 @@ mod context_lines;
 mod copies;
 mod coverage;
 mod deleted_logs;
+mod edits;
 mod errors;
 mod exports;
 mod fidelity;

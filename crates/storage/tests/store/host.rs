@@ -351,6 +351,49 @@ fn deferred_check_fails_only_after_an_edit() {
 }
 
 #[test]
+fn deferred_check_fails_if_its_edited_file_is_compressed_truncated_or_deleted_meanwhile() {
+    let mut passed_changes = Vec::new();
+    for change in ["compression", "truncation", "deletion", "replacement"] {
+        let node = Node::new(60_000);
+        let store = open_without_rechecks(&node);
+        let path = node.logs.join("app.log");
+        redact_and_append(&path);
+        let (_snapshot, check) = store.open_unchecked_snapshot(Arc::default());
+        if change == "compression" {
+            write_log(&node.logs.join("app.log.1.gz"), &fs::read(&path).unwrap());
+        }
+        match change {
+            "truncation" => fs::write(&path, b"").unwrap(),
+            _ => fs::remove_file(&path).unwrap(),
+        }
+        if change == "replacement" {
+            fs::create_dir(&path).unwrap();
+        }
+        if check.expect("the check is long")() {
+            passed_changes.push(change);
+        }
+        let expected_count = u64::from(change == "compression");
+        assert_eq!(count_matches(&store, "redacted").0, expected_count);
+    }
+    assert_eq!(passed_changes, [""; 0]);
+}
+
+#[test]
+fn deferred_check_passes_if_its_unedited_file_is_rotated_meanwhile() {
+    for name in ["app.log.1", "app.log.1.gz"] {
+        let node = Node::new(60_000);
+        let store = open_without_rechecks(&node);
+        let path = node.logs.join("app.log");
+        let mut file = File::options().append(true).open(&path).unwrap();
+        file.write_all(&create_content(60_000..60_010)).unwrap();
+        let (_snapshot, check) = store.open_unchecked_snapshot(Arc::default());
+        write_log(&node.logs.join(name), &fs::read(&path).unwrap());
+        file.set_len(0).unwrap();
+        assert!(check.expect("the check is long")(), "{name}");
+    }
+}
+
+#[test]
 fn deferred_check_finds_an_edit_in_segments_that_were_merged_meanwhile() {
     const BATCH_LINE_COUNT: u64 = 30_000;
     let node = Node::new(BATCH_LINE_COUNT);

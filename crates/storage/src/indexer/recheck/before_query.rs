@@ -16,7 +16,7 @@ use insitu_scheduler::{Priority, get_thread_disk_wait, start_wait};
 use parking_lot::Mutex;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 /// The bytes of plain files that one query compares at most.
@@ -160,8 +160,8 @@ impl CheckedFiles {
         check.files.iter().all(has_valid_segments)
     }
 
-    /// A read error leaves `file` unchecked. It becomes a gap if the query reads the file. The reads add to
-    /// `disk_wait`, and stop once that is [`MAX_STEP_DISK_WAIT`].
+    /// After a read error, the segments of all ranges that were not compared are discarded, since the lost content may
+    /// have been edited. The reads add to `disk_wait`, and stop once that is [`MAX_STEP_DISK_WAIT`].
     fn recheck_plain_file(
         &self,
         file: &LogFile,
@@ -174,6 +174,7 @@ impl CheckedFiles {
         let recheck = Recheck::new(generation, list_extents(file));
         let ranges = recheck.ranges.iter().rev().map(|it| it.range.clone());
         let scan = pieces.start_scan(ranges, arrival_time);
+        let has_read_error = AtomicBool::new(false);
         let read_pieces = |_: &()| {
             let (mut reader, mut buffer) = (file.content.open_reader(work), Vec::new());
             reader.keep_pages();
@@ -191,6 +192,7 @@ impl CheckedFiles {
                 let earlier_wait = get_thread_disk_wait();
                 let result = scan.read_next_piece(&mut compute_checksum);
                 *disk_wait.lock() += get_thread_disk_wait() - earlier_wait;
+                has_read_error.fetch_or(result.is_err(), Ordering::Relaxed);
                 if result != Ok(true) {
                     break;
                 }
@@ -200,12 +202,13 @@ impl CheckedFiles {
         let piece_count = get_indexed_length(file).div_ceil(PIECE_BYTES);
         let tasks = vec![(); piece_count as usize];
         let _ = pool.run(&tasks, piece_count * PIECE_COST, read_pieces);
+        let is_lost = has_read_error.into_inner() && !work.is_cancelled.load(Ordering::Relaxed);
         let mut is_compared = true;
         for indexed in &recheck.ranges {
             match scan.get_checksum(indexed.range.clone()) {
                 Some(checksum) if checksum == indexed.checksum => {}
-                Some(_) => recheck.discard_segments(&index.get_segments(), indexed),
-                None => is_compared = false,
+                None if !is_lost => is_compared = false,
+                _ => recheck.discard_segments(&index.get_segments(), indexed),
             }
         }
         if is_compared {
@@ -213,7 +216,7 @@ impl CheckedFiles {
         }
     }
 
-    /// Like [`Self::recheck_plain_file`].
+    /// Like [`Self::recheck_plain_file`]. An archive that is only unreadable keeps its segments, and becomes a gap.
     fn recheck_archive(&self, file: &LogFile, index: &Index, work: &Arc<Work>) {
         let generation = &file.content.generation;
         let mut recheck = Recheck::new(generation, list_extents(file));
@@ -221,6 +224,12 @@ impl CheckedFiles {
         let is_compared = match recheck.advance(&file.content, index, work, &mut budget_bytes, 0.0)
         {
             Ok(()) => recheck.ranges.is_empty(),
+            Err(ReadError::Gone) => {
+                for indexed in &recheck.ranges {
+                    recheck.discard_segments(&index.get_segments(), indexed);
+                }
+                false
+            }
             // Another pass would end at the same offset.
             Err(error) => matches!(error, ReadError::Damaged(_)),
         };
