@@ -150,6 +150,8 @@ impl Drop for Turn {
         if latest.is_running(&self.guard) {
             latest.running = None;
         }
+        // Otherwise the lock would pass to a waiter, which may have the low priority.
+        drop(latest);
         self.catalog.listing_ended.notify_all();
     }
 }

@@ -282,8 +282,9 @@ impl MemoryPool {
             for (sender, reservation) in grants {
                 sender.send(reservation).ok();
             }
-            // With the lock, no thread is between its check of the channel and its wait.
-            let _state = self.state.lock();
+            // After this, no thread is between its check of the channel and its wait. Holding the lock any longer would
+            // pass it to a waiter, which may have the low priority.
+            drop(self.state.lock());
             self.granted.notify_all();
         }
     }

@@ -3,8 +3,8 @@
 //! [`Scheduler::spawn`] runs a blocking *job* for a [`Work`], which is a query or the indexer, and
 //! [`Scheduler::run_tasks`] spreads a job over more threads. Each such thread is a *runner*.
 //!
-//! - **Slices.** A new query's first slice of 3 ms starts at once. For each further slice it needs one of a fixed number
-//!   of *slots*, which it passes on in [`Work::report_progress`]. `queue` grants a slot to the user with the least
+//! - **Slices.** A new query's first slice of 3 ms starts at once, unless its user's other works fill all slots. For each
+//!   further slice it needs one of a fixed number of *slots*, which it passes on in [`Work::report_progress`]. `queue` grants a slot to the user with the least
 //!   recent CPU time, and then to that user's work with the least CPU time.
 //! - **Priorities.** Each has its own threads, slots and lock. The indexer has the medium one, but one
 //!   of its threads keeps the normal nice value, for content that queries wait for. A query starts at the process's nice
@@ -22,6 +22,7 @@ mod host_load;
 mod monitor;
 mod os_thread;
 mod queue;
+mod queue_lock;
 mod runner;
 mod scheduler;
 mod tasks;

@@ -3,10 +3,10 @@
 
 use crate::os_thread::ThreadState;
 use crate::queue::{Queue, Status};
+use crate::queue_lock::QueueLock;
 use crate::runner::{Runner, SLICE_DURATION};
 use crate::scheduler::Queues;
 use crate::work::Priority;
-use parking_lot::Mutex;
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
     timerfd_settime,
@@ -19,8 +19,6 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
-/// The low-priority holder of a queue's lock may wait long for a core.
-const LOCK_TIMEOUT: Duration = Duration::from_millis(1);
 
 /// The time constant of the disk's busy share, in samples.
 const DISK_SAMPLE_COUNT: f64 = 50.0;
@@ -96,7 +94,8 @@ fn run_monitor(queues: &Queues, alarm: &Alarm) {
         let mut disk_busy_share = 0.0;
         while alarm.active_count.load(SeqCst) > 0 {
             for (queue, runners) in queues.iter().zip(&mut runner_lists) {
-                if let Some(queue) = queue.try_lock_for(LOCK_TIMEOUT) {
+                // A low-priority holder may wait long for a core.
+                if let Some(queue) = queue.try_lock() {
                     *runners = queue.list_active_runners();
                 }
                 sample_runners(queue, runners);
@@ -121,7 +120,7 @@ fn sample_disk(queues: &Queues, busy_share: &mut f64) {
     }
 }
 
-fn sample_runners(queue: &Mutex<Queue>, runners: &[(Arc<Runner>, Status)]) {
+fn sample_runners(queue: &QueueLock, runners: &[(Arc<Runner>, Status)]) {
     let mut samples = Vec::new();
     for (runner, status) in runners {
         // The queue always advances, since a blocked runner loses its slot.
@@ -137,12 +136,12 @@ fn sample_runners(queue: &Mutex<Queue>, runners: &[(Arc<Runner>, Status)]) {
             runner.work.progress.fetch_add(1, Relaxed);
         }
         if !is_queued {
-            samples.push((runner, runner.worker.take_cpu_time(), state));
+            samples.push((runner, state));
         }
     }
-    if let Some(mut queue) = queue.try_lock_for(LOCK_TIMEOUT) {
-        for (runner, cpu_time, state) in samples {
-            update_runner(&mut queue, runner, cpu_time, state);
+    if let Some(mut queue) = queue.try_lock() {
+        for (runner, state) in samples {
+            update_runner(&mut queue, runner, runner.worker.take_cpu_time(), state);
         }
     }
 }
@@ -153,17 +152,20 @@ fn update_runner(queue: &mut Queue, runner: &Arc<Runner>, cpu_time: Duration, st
     let Some(entry) = queue.find_entry(runner) else {
         return;
     };
-    if !runner.is_pinned() && !runner.keeps_nice.load(Relaxed) {
-        runner.worker.demote(runner.work.get_priority());
-    }
     entry.slice_cpu_time += cpu_time;
+    let is_overdue = entry.slice_cpu_time > 2 * SLICE_DURATION;
+    // Any other runner demotes itself, after it has left this queue.
+    let is_demoted = is_overdue
+        && !runner.is_pinned()
+        && !runner.keeps_nice.load(Relaxed)
+        && runner.worker.demote(runner.work.get_priority());
     match entry.status {
         Status::Queued => {}
+        // It may now need long to reach the end of its slice.
+        _ if is_demoted => queue.set_status(runner, Status::Blocked),
         _ if state == ThreadState::WaitingForDisk => queue.add_disk_wait(runner, SAMPLE_INTERVAL),
         _ if state == ThreadState::Blocked => queue.set_status(runner, Status::Blocked),
-        Status::Slotted if entry.slice_cpu_time > 2 * SLICE_DURATION => {
-            queue.preempt_runner(runner)
-        }
+        Status::Slotted if is_overdue => queue.preempt_runner(runner),
         _ => {}
     }
 }

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 /// A read that takes longer may hang, and no longer holds up its user's other runners.
 const MAX_COUNTED_DISK_WAIT: Duration = Duration::from_secs(1);
 
-/// A saturated host gives each thread its own share of a core, so a few new queries need not take turns. Their budget bounds
-/// the CPU time.
+/// A saturated host gives each thread its own share of a core, so the new queries of a few users need not take turns.
+/// Their budget bounds the CPU time.
 const MIN_URGENT_SLOT_COUNT: usize = 3;
 /// Added to the rank of a work at the normal priority that is not urgent.
 const OLD_WORK_RANK: u64 = 1 << 62;
@@ -44,6 +44,8 @@ pub(crate) struct Queue {
     slot_count: usize,
     entries: Vec<Entry>,
     budget: Budget,
+    /// They have got a slot, and are not woken yet.
+    granted_runners: Vec<Arc<Runner>>,
 }
 
 impl Queue {
@@ -53,6 +55,7 @@ impl Queue {
             slot_count,
             entries: Vec::new(),
             budget: Budget::new(Instant::now()),
+            granted_runners: Vec::new(),
         }
     }
 
@@ -68,6 +71,28 @@ impl Queue {
             slice_cpu_time: Duration::ZERO,
             slice_count: 0,
         });
+    }
+
+    pub fn take_granted_runners(&mut self) -> Vec<Arc<Runner>> {
+        std::mem::take(&mut self.granted_runners)
+    }
+
+    /// Whether a new job of `work` queues before its first slice. A node that resumes starts dozens of old queries at
+    /// once, and a user may start as many scans. Each of their threads would take a share of the core from a new query.
+    pub fn needs_first_slot(&self, work: &Work) -> bool {
+        let is_active =
+            |status| matches!(status, Status::Starting | Status::Queued | Status::Slotted);
+        self.priority == Priority::Normal
+            && (!work.is_urgent(Instant::now()) || self.has_busy_user(work, is_active))
+    }
+
+    /// Whether the other works of the user of `work` have `slot_count` runners whose status `is_counted`.
+    fn has_busy_user(&self, work: &Work, is_counted: impl Fn(Status) -> bool) -> bool {
+        let is_rival = |entry: &&Entry| {
+            let other = &*entry.runner.work;
+            is_counted(entry.status) && !std::ptr::eq(other, work) && other.user == work.user
+        };
+        !work.user.is_empty() && self.entries.iter().filter(is_rival).count() >= self.slot_count
     }
 
     pub fn remove_runner(&mut self, runner: &Arc<Runner>) {
@@ -153,7 +178,7 @@ impl Queue {
     /// Takes the slot of `runner` if a lighter user is queued. At most twice `slot_count` threads then run.
     pub fn preempt_runner(&mut self, runner: &Arc<Runner>) {
         let rank = self.budget.get_rank(&runner.work);
-        let first_rank = self.find_first_queued().map(|(_, rank)| rank);
+        let first_rank = self.find_first_queued(false).map(|(_, rank)| rank);
         if first_rank.is_some_and(|first_rank| first_rank.0 < rank.0)
             && self.count_entries(Status::Preempted) < self.slot_count
         {
@@ -184,11 +209,14 @@ impl Queue {
     }
 
     /// The index and the rank of the queued entry that gets the next slot.
-    fn find_first_queued(&self) -> Option<(usize, (u64, Duration))> {
+    fn find_first_queued(&self, skips_busy_users: bool) -> Option<(usize, (u64, Duration))> {
         let entries = self.entries.iter().enumerate();
         entries
             .filter(|(_, entry)| {
-                entry.status == Status::Queued && !self.has_max_disk_waits(&entry.runner.work)
+                let work = &entry.runner.work;
+                entry.status == Status::Queued
+                    && !self.has_max_disk_waits(work)
+                    && !(skips_busy_users && self.has_busy_user(work, |it| it == Status::Slotted))
             })
             .map(|(index, entry)| (index, self.get_rank(&entry.runner.work)))
             .min_by_key(|&(index, rank)| (rank, self.entries[index].slice_count))
@@ -201,12 +229,13 @@ impl Queue {
         };
         while let slotted_count = self.count_entries(Status::Slotted)
             && slotted_count < max_count
-            && let Some((index, (rank, _))) = self.find_first_queued()
-            && (slotted_count < self.slot_count || rank < OLD_WORK_RANK)
+            && let is_extra = slotted_count >= self.slot_count
+            && let Some((index, (rank, _))) = self.find_first_queued(is_extra)
+            && (!is_extra || rank < OLD_WORK_RANK)
         {
             self.entries[index].status = Status::Slotted;
             self.entries[index].slice_count += 1;
-            self.entries[index].runner.slot_granted.notify_one();
+            (self.granted_runners).push(self.entries[index].runner.clone());
         }
     }
 }
@@ -236,16 +265,17 @@ mod tests {
     fn new_queries_run_side_by_side_and_before_old_ones() {
         let threads = Arc::new(Threads::new(0).unwrap());
         let mut queue = Queue::new(Priority::Normal, 1);
-        let runners = [0, 0, 60, 60, 60].map(|urgent_seconds| {
-            let work = Work::for_user("a").limit_urgency(Duration::from_secs(urgent_seconds));
-            let runner = Runner::new(
-                Arc::new(work),
-                threads.take_worker(Priority::Normal).unwrap(),
-            );
-            queue.add_runner(runner.clone(), Status::Starting);
-            queue.set_status(&runner, Status::Queued);
-            runner
-        });
+        let runners =
+            [("a", 0), ("b", 0), ("c", 60), ("d", 60), ("e", 60)].map(|(user, urgent_seconds)| {
+                let work = Work::for_user(user).limit_urgency(Duration::from_secs(urgent_seconds));
+                let runner = Runner::new(
+                    Arc::new(work),
+                    threads.take_worker(Priority::Normal).unwrap(),
+                );
+                queue.add_runner(runner.clone(), Status::Starting);
+                queue.set_status(&runner, Status::Queued);
+                runner
+            });
         let list_slotted = |queue: &Queue| {
             Vec::from_iter(
                 queue
@@ -257,6 +287,22 @@ mod tests {
         assert_eq!(list_slotted(&queue), [true, false, true, true, false]);
         queue.set_status(&runners[0], Status::Queued);
         assert_eq!(list_slotted(&queue), [false, false, true, true, true]);
+    }
+
+    #[test]
+    fn burst_of_one_user_runs_on_one_thread_and_delays_no_other_user() {
+        let threads = Arc::new(Threads::new(0).unwrap());
+        let mut queue = Queue::new(Priority::Normal, 1);
+        let states = ["a", "a", "a", "b"].map(|user| {
+            let worker = threads.take_worker(Priority::Normal).unwrap();
+            let runner = Runner::new(Arc::new(Work::for_user(user)), worker);
+            let needs_slot = queue.needs_first_slot(&runner.work);
+            queue.add_runner(runner.clone(), Status::Starting);
+            queue.set_status(&runner, Status::Queued);
+            (needs_slot, queue.find_entry(&runner).unwrap().status)
+        });
+        let (running, queued) = ((false, Status::Slotted), (true, Status::Queued));
+        assert_eq!(states, [running, queued, queued, running]);
     }
 
     #[test]

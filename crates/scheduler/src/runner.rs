@@ -1,15 +1,16 @@
 //! One thread's part of a job, and what the code in a job calls to share its thread.
 
-use crate::queue::{Queue, Status};
+use crate::queue::Status;
+use crate::queue_lock::QueueGuard;
 use crate::scheduler::Scheduler;
 use crate::threads::Worker;
 use crate::work::{Priority, Work};
-use parking_lot::{Condvar, MutexGuard};
 use std::cell::RefCell;
 use std::marker::PhantomData;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::thread::Thread;
 use std::time::{Duration, Instant};
 
 /// Passing a slot on takes about 10 µs.
@@ -19,8 +20,9 @@ pub(crate) const SLICE_DURATION: Duration = Duration::from_millis(3);
 pub(crate) struct Runner {
     pub work: Arc<Work>,
     pub worker: Arc<Worker>,
-    /// Used with the lock of the runner's queue.
-    pub slot_granted: Condvar,
+    /// Set when it first queues.
+    thread: OnceLock<Thread>,
+    is_slot_granted: AtomicBool,
     /// See [`Scheduler::spawn_at_normal_nice`].
     pub keeps_nice: AtomicBool,
     wait_count: AtomicUsize,
@@ -51,7 +53,8 @@ impl Runner {
         Arc::new(Runner {
             work,
             worker,
-            slot_granted: Condvar::new(),
+            thread: OnceLock::new(),
+            is_slot_granted: AtomicBool::new(false),
             keeps_nice: AtomicBool::new(false),
             wait_count: AtomicUsize::new(0),
             pin_count: AtomicUsize::new(0),
@@ -64,11 +67,10 @@ impl Runner {
         self: Arc<Self>,
         scheduler: Scheduler,
         priority: Priority,
+        needs_slot: bool,
         job: impl FnOnce() + Send + 'static,
     ) {
         self.worker.clone().start_job(Box::new(move || {
-            // A node that resumes makes dozens of old queries start a job at once.
-            let needs_slot = priority == Priority::Normal && !self.work.is_urgent(Instant::now());
             CONTEXT.set(Some(Context {
                 scheduler,
                 runner: self,
@@ -85,6 +87,12 @@ impl Runner {
                 context.leave_monitor();
             }
         }));
+    }
+
+    /// Ends the runner's wait for a slot.
+    pub fn grant_slot(&self) {
+        self.is_slot_granted.store(true, Relaxed);
+        self.thread.get().inspect(|thread| thread.unpark());
     }
 
     /// Adds `duration` to the disk wait of the runner and of its work.
@@ -104,7 +112,7 @@ impl Runner {
 
 impl Context {
     /// Returns the runner's queue, locked.
-    fn charge_slice(&self) -> MutexGuard<'_, Queue> {
+    fn charge_slice(&self) -> QueueGuard<'_> {
         let cpu_time = self.runner.worker.take_cpu_time();
         let mut queue = self.scheduler.get_queue(self.priority).lock();
         queue.charge_work(&self.runner.work, cpu_time);
@@ -125,14 +133,16 @@ impl Context {
             drop(queue);
             queue = self.scheduler.get_queue(priority).lock();
             queue.add_runner(runner.clone(), Status::Starting);
-            MutexGuard::unlocked(&mut queue, || runner.worker.demote(priority));
         }
+        runner.thread.get_or_init(std::thread::current);
         queue.set_status(runner, Status::Queued);
-        runner.slot_granted.wait_while(&mut queue, |queue| {
-            let entry = queue.find_entry(runner);
-            entry.is_some_and(|entry| entry.status == Status::Queued)
-        });
         drop(queue);
+        if priority != self.priority {
+            runner.worker.demote(priority);
+        }
+        while !runner.is_slot_granted.swap(false, Relaxed) {
+            std::thread::park();
+        }
         self.priority = priority;
         self.slice_end = Instant::now() + SLICE_DURATION;
     }

@@ -2,10 +2,10 @@
 
 use crate::monitor::Monitor;
 use crate::queue::{Queue, Status};
+use crate::queue_lock::QueueLock;
 use crate::runner::{Runner, get_current_work};
 use crate::threads::Threads;
 use crate::work::{Priority, Work};
-use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{fmt, io};
@@ -22,14 +22,14 @@ struct Shared {
 }
 
 /// By priority. A thread at low priority does not take the lock of the normal queue.
-pub(crate) type Queues = [Mutex<Queue>; Priority::ALL.len()];
+pub(crate) type Queues = [QueueLock; Priority::ALL.len()];
 
 impl Scheduler {
     /// Each priority has `slot_count` slots, and at least one. The normal priority is that of the calling thread,
     /// and the low priority's nice value is higher by `nice_increment`.
     pub fn new(slot_count: usize, nice_increment: u8) -> io::Result<Scheduler> {
         let slot_count = slot_count.max(1);
-        let create_queue = |priority| Mutex::new(Queue::new(priority, slot_count));
+        let create_queue = |priority| QueueLock::new(Queue::new(priority, slot_count));
         let queues = Arc::new(Priority::ALL.map(create_queue));
         Ok(Scheduler(Arc::new(Shared {
             slot_count: slot_count.into(),
@@ -84,17 +84,19 @@ impl Scheduler {
         priority: Priority,
         job: impl FnOnce() + Send + 'static,
     ) {
-        let queue = self.get_queue(priority);
-        queue.lock().add_runner(runner.clone(), Status::Starting);
+        let mut queue = self.get_queue(priority).lock();
+        let needs_slot = queue.needs_first_slot(&runner.work);
+        queue.add_runner(runner.clone(), Status::Starting);
+        drop(queue);
         self.get_monitor().add_active_runner();
-        runner.start_job(self.clone(), priority, job);
+        runner.start_job(self.clone(), priority, needs_slot, job);
     }
 
     pub(crate) fn get_monitor(&self) -> &Monitor {
         &self.0.monitor
     }
 
-    pub(crate) fn get_queue(&self, priority: Priority) -> &Mutex<Queue> {
+    pub(crate) fn get_queue(&self, priority: Priority) -> &QueueLock {
         &self.0.queues[priority as usize]
     }
 }

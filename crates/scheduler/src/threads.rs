@@ -55,13 +55,13 @@ impl Worker {
         result.expect("a worker that was taken from its pool waits for a job");
     }
 
-    /// Lowers the thread's priority, if it has started. It returns to the pool of that priority after its job.
-    pub fn demote(&self, priority: Priority) {
-        if let Some(thread) = self.get_os_thread()
-            && self.priority.lower_to(priority)
-        {
-            thread.set_nice(self.nice_values[priority as usize]);
-        }
+    /// Lowers the thread's priority, if it has started. It returns to the pool of that priority after its job. Returns
+    /// whether the priority was higher.
+    pub fn demote(&self, priority: Priority) -> bool {
+        let thread = (self.get_os_thread()).filter(|_| self.priority.lower_to(priority));
+        thread
+            .inspect(|thread| thread.set_nice(self.nice_values[priority as usize]))
+            .is_some()
     }
 
     /// The CPU time since the last call.

@@ -20,6 +20,8 @@ use tokio::time::{Instant, sleep};
 
 /// A scan returns its permit after this long, so that long scans cannot keep short ones waiting.
 const MAX_PERMIT_DURATION: Duration = Duration::from_millis(50);
+/// Added to the rank of a query that has reached the node late.
+const LATE_USER_SHARE: u32 = 2;
 /// A reply is copied into its message.
 const COPIES_PER_REPLY: usize = 2;
 
@@ -177,6 +179,14 @@ async fn run_scan<O: Operator>(
     first_round: Arc<FirstRound>,
 ) {
     let scan_all = async {
+        // Dozens of old queries start at once when this node resumes.
+        let rank = match leaf.is_reached_late {
+            true => Rank {
+                user_share: rank.user_share.saturating_add(LATE_USER_SHARE),
+                ..rank
+            },
+            false => rank,
+        };
         let permit = leaf.resources.admission.scans.reserve(rank, 1).await?;
         let release_permit = async {
             sleep(MAX_PERMIT_DURATION).await;
