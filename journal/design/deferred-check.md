@@ -54,7 +54,11 @@ The gain is the time for which the host would have waited for other nodes. That 
 At 40 queries a second, the check of 50 MB took 5.5 ms of CPU per query, which is the rate's limit. That is 22% of a core, and exhausts a node's budget at the normal priority, so its queries are demoted.
 Half the rate would avoid that here, for twice the wait. It was not tried.
 
-## Wrong guess
+## Wrong guesses
 
 I took "a segment of the snapshot is marked as damaged" for the check's result, as the earlier code did. If a merge replaces the segments first, only the merged one is marked, and the check passed.
 An independent test by a model found that. Deferring had widened the race from the read itself to the whole first round.
+
+I also let a read error pass the check, since a query that reads the file gets a gap. But a count reads only the index. A truncation, a deletion or an unreadable path between the snapshot and the check
+gave the stale count under `complete`; a compression did not, since the reader follows it. Now the ranges that were not compared lose their segments, so the check fails, and the repeated query reads the file or has a gap.
+Failing without that would repeat the query for as long as the file stays unreadable.

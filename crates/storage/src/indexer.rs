@@ -42,6 +42,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
+use threads::StarvationDetector;
 use upgrade::{Upgrader, is_outline};
 
 /// The memory pool allows fewer, unless its limit has been raised.
@@ -84,6 +85,8 @@ impl IndexerHandle {
             unused_since: HashMap::default(),
             write_error: None,
             is_backfilling: true,
+            starvation: StarvationDetector::default(),
+            is_catching_up: false,
         };
         (indexer.rechecker).publish_versions(&indexer.shared.checked_files);
         let end = threads::start_threads(indexer)
@@ -143,13 +146,18 @@ struct Indexer {
     write_error: Option<(Instant, String)>,
     /// Old content has been indexed since the segments were last merged as far as possible.
     is_backfilling: bool,
+    starvation: StarvationDetector,
+    /// The next or the current pass is for the live files only, at the normal priority.
+    is_catching_up: bool,
 }
 
 impl Indexer {
     /// Runs one pass, and waits until the next is due.
     fn serve_pass(&mut self, demands: &[Arc<Demand>]) {
         // A parser's panic on one file must not end indexing for good.
+        let was_catching_up = self.is_catching_up;
         let result = catch_unwind(AssertUnwindSafe(|| self.run_pass(demands)));
+        self.is_catching_up &= !was_catching_up;
         let is_stuck = result.is_err() || self.write_error.is_some();
         for demand in demands {
             if is_stuck || !self.jobs.can_serve(demand) {
@@ -157,6 +165,20 @@ impl Indexer {
             }
         }
         (self.control).wait_for_next_pass(result.unwrap_or(MAX_INTERVAL));
+    }
+
+    fn is_background_pass(&self, demands: &[Arc<Demand>]) -> bool {
+        demands.is_empty() && !self.is_catching_up
+    }
+
+    /// Whether a background pass leaves its tasks to the normal priority. The live files need the same CPU time at any
+    /// priority, and while they wait for it, each query reads their tails.
+    fn must_catch_up(&mut self, has_compactions: bool) -> bool {
+        let has_live_tasks = match self.is_backfilling || !self.jobs.unseekable.is_empty() {
+            true => self.jobs.is_lagging(),
+            false => has_compactions || self.jobs.get_live_bytes() > 0,
+        };
+        self.starvation.is_starved() && has_live_tasks
     }
 
     /// Returns the time until the next pass.
@@ -172,7 +194,7 @@ impl Indexer {
             (INTERVAL_PER_FILE * layout.files.len() as u32).clamp(INTERVAL, MAX_INTERVAL);
         self.rechecker
             .update_files(&layout, &self.shared.index.get_segments());
-        let has_recheck_work = demands.is_empty()
+        let has_recheck_work = self.is_background_pass(demands)
             && self
                 .rechecker
                 .run_step(&layout, &self.shared.index, &self.control.work);
@@ -263,7 +285,14 @@ impl Indexer {
             false => 1,
         };
         let thread_count = (self.builders).divide_memory(max_thread_count, self.jobs.has_outline());
-        let compactions = self.choose_compactions(layout, &uses, phase, thread_count);
+        let mut compactions = self.choose_compactions(layout, &uses, phase, thread_count);
+        if self.is_background_pass(demands) && self.must_catch_up(!compactions.is_empty()) {
+            self.is_catching_up = true;
+            return Ok(Duration::ZERO);
+        }
+        if compactions.is_empty() && !self.jobs.has_demand() {
+            compactions.extend(self.choose_purge(layout, &uses));
+        }
         let has_compactions = !compactions.is_empty();
         self.is_backfilling &= has_backlog || has_compactions || self.jobs.has_demand();
         // Counting this as lag makes `status --wait-indexed` return only when queries are at full speed.
@@ -285,7 +314,17 @@ impl Indexer {
             compaction_count: 0.into(),
             outcome: Mutex::default(),
         };
+        let start_time = pass.start_time;
         let outcome = pass.run_tasks(&tasks, &scheduler, thread_count, required_count);
+        if !tasks.is_empty() {
+            tracing::debug!(
+                live_bytes = self.jobs.get_live_bytes(),
+                has_compactions,
+                is_background = self.is_background_pass(demands),
+                elapsed_us = start_time.elapsed().as_micros() as u64,
+                "indexer pass"
+            );
+        }
         let delay = self.jobs.apply_outcome(outcome)?;
         Ok(if has_compactions {
             Duration::ZERO
@@ -297,7 +336,7 @@ impl Indexer {
     }
 
     fn choose_compactions<'a>(
-        &mut self,
+        &self,
         layout: &Layout,
         uses: &'a [SegmentUse],
         phase: Phase,
@@ -308,14 +347,18 @@ impl Indexer {
             return Vec::new();
         }
         let quota = self.disk.get_merge_quota();
-        let compactions = compaction::choose_compactions(layout, uses, phase, quota, thread_count);
-        if !compactions.is_empty() {
-            return compactions;
-        }
+        compaction::choose_compactions(layout, uses, phase, quota, thread_count)
+    }
+
+    fn choose_purge<'a>(
+        &mut self,
+        layout: &Layout,
+        uses: &'a [SegmentUse],
+    ) -> Option<Compaction<'a>> {
         // The output also gets its entries of a shared trace directory.
-        let used =
-            (self.purger).choose_segment(layout, uses, get_unused_timeout(layout), quota / 4);
-        Vec::from_iter(used.map(|used| Compaction::Merge(vec![used])))
+        let quota = self.disk.get_merge_quota() / 4;
+        let used = (self.purger).choose_segment(layout, uses, get_unused_timeout(layout), quota)?;
+        Some(Compaction::Merge(vec![used]))
     }
 
     /// The tasks of a pass in their order of urgency, and how many of them must run.
@@ -325,7 +368,7 @@ impl Indexer {
         outlines: Vec<&'a SegmentUse>,
         thread_count: usize,
     ) -> (Vec<Task<'a>>, usize) {
-        let takes_backlog = self.jobs.takes_backlog();
+        let takes_backlog = self.jobs.takes_backlog() && !self.is_catching_up;
         let mut slices = self.jobs.create_slices(
             takes_backlog && outlines.is_empty(),
             thread_count,

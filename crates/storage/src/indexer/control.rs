@@ -133,7 +133,11 @@ impl Control {
     pub fn report_indexed_bytes(&self, log_bytes: u64) {
         let mut state = self.state.lock();
         state.indexed_bytes += log_bytes;
-        for demand in state.demands.iter().filter(|demand| demand.is_due(&state)) {
+        let demands = state.demands.iter().filter(|demand| demand.is_due(&state));
+        let demands = Vec::from_iter(demands.cloned());
+        // Otherwise the lock would pass to a waiter, which may have the low priority.
+        drop(state);
+        for demand in demands {
             demand.woken.notify_one();
         }
     }

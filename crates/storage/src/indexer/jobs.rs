@@ -232,7 +232,7 @@ impl Jobs {
         !self.has_demand() && self.rate_limit.get_delay().is_zero()
     }
 
-    fn get_live_bytes(&self) -> u64 {
+    pub fn get_live_bytes(&self) -> u64 {
         let live_jobs = self.jobs.iter().filter(|job| job.is_live);
         live_jobs.map(|job| job.length).sum()
     }
@@ -240,6 +240,11 @@ impl Jobs {
     /// The most log bytes of a segment that may have `slice_count` slices.
     pub fn get_max_log_bytes(&self, slice_count: u64) -> u64 {
         self.max_segment_log_bytes.min(slice_count * SLICE_BYTES)
+    }
+
+    /// Whether the live files have clearly more unindexed bytes than a pass waits for.
+    pub fn is_lagging(&self) -> bool {
+        self.get_live_bytes() > MIN_TAIL_BYTES * 3 / 2
     }
 
     /// Whether a live file had grown by more than one pass is sure to index.
