@@ -28,7 +28,7 @@ install -d "$root/etc/insitu"
 install -D -m 0644 -t "$root/lib/systemd/system" packaging/insitu-agent.service
 # The docs keep their layout, so that their links work.
 mkdir -p "$root/usr/share/doc/insitu"
-cp -r --parents --no-preserve=mode ./*.md LICENSE docs journal packaging/ansible "$root/usr/share/doc/insitu"
+cp -r --parents --no-preserve=mode ./*.md LICENSE docs journal packaging/ansible packaging/kubernetes "$root/usr/share/doc/insitu"
 install -m 0644 LICENSE "$root/usr/share/doc/insitu/copyright"
 install -D -t "$root/DEBIAN" packaging/debian/*
 cat > "$root/DEBIAN/control" <<CONTROL

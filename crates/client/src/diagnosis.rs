@@ -460,7 +460,7 @@ fn list_failed_nodes(summary: &Summary) -> BTreeSet<&str> {
 fn report_nodes_without_logs(stores: &[(String, StoreStatus)]) -> Option<String> {
     let mut nodes = stores
         .iter()
-        .filter(|(_, store)| store.file_count == 0)
+        .filter(|(_, store)| store.file_count == 0 && !store.has_no_sources)
         .map(|(node, _)| node);
     let first_node = nodes.next()?;
     let others = match nodes.count() {

@@ -1,5 +1,6 @@
 //! An agent's settings and counters.
 
+use crate::kubernetes::KubernetesApi;
 use crate::membership::AgentStatus;
 use insitu_memory::MemoryPool;
 use insitu_protocol::FeatureLevel;
@@ -28,6 +29,8 @@ pub struct AgentConfig {
     pub memory: Arc<MemoryPool>,
     pub metrics: Arc<Metrics>,
     pub status: Arc<AgentStatus>,
+    /// Only a registrar of a Kubernetes pool uses it.
+    pub kubernetes: Option<Arc<dyn KubernetesApi>>,
 }
 
 /// The query limits of the `[limits]` table.

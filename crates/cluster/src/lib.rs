@@ -30,6 +30,7 @@ mod fuzzing;
 #[cfg(test)]
 mod golden;
 mod job_timing;
+pub mod kubernetes;
 mod leaf;
 mod liveness;
 mod membership;

@@ -15,6 +15,7 @@ mod exit_status;
 mod fleet;
 mod host;
 mod inventory_sample;
+mod kubernetes;
 mod local_cluster;
 #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
 mod name_service;

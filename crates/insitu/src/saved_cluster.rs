@@ -72,6 +72,7 @@ pub fn start_cluster(path: &Path) -> anyhow::Result<Client> {
             memory: MemoryPool::new(QUERY_MEMORY_BYTES),
             metrics: Arc::default(),
             status: Arc::default(),
+            kubernetes: None,
         };
         let store = Arc::new(SavedStore::new(node, inventory.fingerprint_seed));
         let network = connect_as(Peer::Node(name));

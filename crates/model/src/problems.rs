@@ -33,7 +33,8 @@ impl NodeReport {
             .clock_offset
             .filter(|offset| offset.abs() > MAX_CLOCK_OFFSET);
         let problems = [
-            (store.file_count == 0).then(|| "the sources find no log file".to_owned()),
+            (store.file_count == 0 && !store.has_no_sources)
+                .then(|| "the sources find no log file".to_owned()),
             (store.index_lag_bytes > MAX_INDEX_LAG_BYTES).then(|| {
                 format!(
                     "the index lacks {} MiB of logs",

@@ -556,4 +556,6 @@ pub struct StoreStatus {
     /// Those that the sources and file names give.
     pub services: Vec<String>,
     pub notices: Vec<String>,
+    /// The node's config says that it has no logs.
+    pub has_no_sources: bool,
 }

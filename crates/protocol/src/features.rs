@@ -9,9 +9,10 @@
 
 use crate::statement::Statement;
 use insitu_join::outlines::OutlineSpec;
+use insitu_model::causes::Analysis;
 use insitu_model::request::{Operation, Request};
-use insitu_query::filter::Test;
-use insitu_query::syntax::parse_pattern;
+use insitu_query::filter::{Target, Test};
+use insitu_query::syntax::{parse_filter, parse_pattern};
 
 pub type FeatureLevel = u32;
 
@@ -33,6 +34,8 @@ pub const CALLS_LEVEL: FeatureLevel = 3;
 pub const SHARE_AND_REVERSE_LEVEL: FeatureLevel = 3;
 /// From this level on, a node knows `~~"regex"`.
 pub const VERBATIM_REGEX_LEVEL: FeatureLevel = 3;
+/// From this level on, a node knows the labels of its pods, or reports that it does not.
+const POD_LABELS_LEVEL: FeatureLevel = 3;
 /// That of 0.3.0, the oldest release whose agents and clients take part in a query.
 pub const BASE_LEVEL: FeatureLevel = 2;
 
@@ -44,6 +47,7 @@ pub fn get_required_level(request: &Request) -> FeatureLevel {
         None if asks_about_calls(request) => CALLS_LEVEL,
         None if has_share || request.options.is_reversed => SHARE_AND_REVERSE_LEVEL,
         None if has_verbatim_regex(request) => VERBATIM_REGEX_LEVEL,
+        None if asks_about_pod_labels(request) => POD_LABELS_LEVEL,
         None => BASE_LEVEL,
     };
     request.options.min_feature_level.max(level)
@@ -73,6 +77,31 @@ fn has_verbatim_regex(request: &Request) -> bool {
             let mut predicates = filters.flat_map(|filter| filter.get_predicates());
             predicates.any(|predicate| matches!(predicate.test, Test::VerbatimRegex(_)))
         })
+}
+
+fn asks_about_pod_labels(request: &Request) -> bool {
+    // The search for "pod" saves most requests a parse.
+    let may_name_label = |text: &str| text.to_ascii_lowercase().contains("pod");
+    let tests_label = |text: &str| {
+        may_name_label(text) && parse_filter(text).is_ok_and(|it| it.tests_pod_label())
+    };
+    let is_in_operation = match &request.operation {
+        Operation::Search { filter, .. } | Operation::Stats { filter, .. } => tests_label(filter),
+        Operation::Traces { pattern, .. } if may_name_label(pattern) => parse_pattern(pattern)
+            .is_ok_and(|it| it.steps.iter().any(|step| step.filter.tests_pod_label())),
+        _ => false,
+    };
+    let is_in_baseline = matches!(
+        &request.options.analysis,
+        Some(Analysis::Compare { baseline: Some(filter), .. }) if tests_label(filter)
+    );
+    let (fields, spec) = (&request.options.fields, request.operation.get_aggregate());
+    let group_names = request.operation.get_group_names();
+    let mut names = (group_names.iter().chain(&fields.key).chain(&fields.links)).chain(
+        spec.iter()
+            .flat_map(|it| it.value.iter().chain(&it.distinct)),
+    );
+    is_in_operation || is_in_baseline || names.any(|name| Target::from_name(name).is_pod_label())
 }
 
 pub fn describe_outdated_agent(level: FeatureLevel, required_level: FeatureLevel) -> String {

@@ -7,9 +7,13 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use insitu_transport::Network;
-use insitu_trust::{Ballot, Batch, CertificateChain, LogRange, Proposal, Vote};
+use insitu_trust::{
+    Application, Attestation, Ballot, Batch, CertificateChain, LogRange, NodeClaim, Proposal,
+    TrustError, Vote,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use std::path::Path;
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -56,6 +60,38 @@ pub enum RegistryRequest {
     Require { serial: u64 },
     /// From a starting registrar, which cannot trust its disk.
     GetBallotState,
+    /// Like `Enrol`, in a Kubernetes pool.
+    EnrolPod(PodApplication),
+    /// Like `Submit`, for a join, a return or a move in a Kubernetes pool.
+    SubmitPod(PodApplication),
+    /// Between registrars: sign `claim` if the API server confirms it. Only an application has a `token`.
+    Attest { claim: NodeClaim, token: String },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PodApplication {
+    pub pool: String,
+    pub application: Application,
+    /// The pod's service account token. No registrar stores it.
+    pub token: String,
+}
+
+impl PodApplication {
+    /// Reads the token from `token_path`.
+    pub fn load(
+        pool: &str,
+        application: Application,
+        token_path: &Path,
+    ) -> Result<PodApplication, TrustError> {
+        let token = std::fs::read_to_string(token_path).map_err(|error| {
+            TrustError(format!("cannot read {}: {error}", token_path.display()))
+        })?;
+        Ok(PodApplication {
+            pool: pool.to_owned(),
+            application,
+            token: token.trim().to_owned(),
+        })
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,6 +124,7 @@ pub enum RegistryResponse {
         serial: u64,
         is_active: bool,
     },
+    Attested(Attestation),
 }
 
 /// What a registrar has promised and accepted for roster `serial`.

@@ -18,7 +18,7 @@ pub use literals::Alternatives;
 pub use pairing::list_paired_elements;
 pub(crate) use range::Interval;
 pub use range::{Compare, Subnet};
-pub use target::{CANONICAL_FIELDS, REQUEST_ID_NAME, SourceFields, Target};
+pub use target::{CANONICAL_FIELDS, POD_LABELS_NAME, REQUEST_ID_NAME, SourceFields, Target};
 pub use text::{Equals, Phrase, RequiredWord, WordKind};
 
 use crate::names::is_within_name;
@@ -209,6 +209,17 @@ impl Filter {
             }
         }
         result
+    }
+
+    /// See [`Target::is_pod_label`].
+    pub fn tests_pod_label(&self) -> bool {
+        match self {
+            Filter::Predicate(predicate) => predicate.target.is_pod_label(),
+            Filter::Not(operand) => operand.tests_pod_label(),
+            Filter::And(operands) | Filter::Or(operands) => {
+                operands.iter().any(Filter::tests_pod_label)
+            }
+        }
     }
 
     /// Every predicate, in the order of the text.

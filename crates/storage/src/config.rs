@@ -1,10 +1,12 @@
 //! What [`open_store`](crate::open_store) needs to know.
 
+use crate::pod_labels::PodLabels;
 use insitu_formats::FormatConfig;
 use insitu_logfiles::{CatalogSource, IdentityOptions, SourcePaths};
 use insitu_scheduler::Scheduler;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 #[derive(Clone, Debug)]
 pub struct StoreConfig {
@@ -52,13 +54,15 @@ pub struct IndexConfig {
     pub backfill_bytes_per_second: Option<u64>,
 }
 
-/// The directories of an agent besides its index.
+/// The directories of an agent besides its index, and what it knows of the pods' directories.
 #[derive(Clone, Debug, Default)]
 pub struct AgentDirectories {
     /// Only a source that spells out this path reads the files in it.
     pub private: Option<PathBuf>,
     /// Keeps what cannot be read from the logs again, such as write times. Without it, only the index does.
     pub file_state: Option<PathBuf>,
+    /// `None` unless the agent asks a Kubernetes API server.
+    pub pod_labels: Option<Arc<PodLabels>>,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -46,6 +46,7 @@ impl SavedStore {
                 node: lines[0].key.node.to_string(),
                 path: path.to_owned(),
                 service: lines[0].content.get_service().to_owned(),
+                has_unknown_pod_labels: labels.len() > 0,
                 labels: labels
                     .map(|(name, value)| (name.to_owned(), value))
                     .collect(),

@@ -6,6 +6,7 @@ use crate::cache::tails::TailCache;
 use crate::cache::tuples::TupleCache;
 use crate::indexer::control::Control;
 use crate::indexer::recheck::CheckedFiles;
+use crate::pod_labels::PodLabels;
 use crate::pool::Pool;
 use crate::snapshot::deleted_logs::DeletedLogs;
 use crate::snapshot::layout_cache::LayoutCache;
@@ -29,6 +30,7 @@ pub struct Shared {
     pub node: String,
     pub fingerprint_seed: u64,
     pub sources: Vec<Arc<Source>>,
+    pub pod_labels: Option<Arc<PodLabels>>,
     pub catalog: Catalog,
     pub scan_cache: ScanCache,
     pub tail_cache: TailCache,
@@ -101,6 +103,9 @@ impl Shared {
             let generations = listing.streams.iter().flat_map(|it| &it.generations);
             self.scan_cache
                 .retain(generations.map(|generation| generation.id));
+            if let Some(labels) = &self.pod_labels {
+                labels.retain_listed(&listing);
+            }
         }
         listing
     }

@@ -1,6 +1,7 @@
 //! A validated `[[source]]` table.
 
 use crate::config::{OpenError, SourceConfig, StoreConfig};
+use crate::pod_labels::PodLabels;
 use insitu_formats::{Format, find_path_fields};
 use insitu_logfiles::SourcePaths;
 use insitu_logfiles::Stream;
@@ -22,6 +23,7 @@ pub struct Source {
     node_fields: SourceFields,
     service: Option<String>,
     path_pattern: Option<Regex>,
+    pub(crate) pod_labels: Option<Arc<PodLabels>>,
 }
 
 /// Each glob up to its last directory before a wildcard, or whole if it names a directory.
@@ -66,6 +68,7 @@ impl Source {
             },
             service: source.service.clone(),
             path_pattern,
+            pod_labels: None,
         })
     }
 
@@ -82,12 +85,16 @@ impl Source {
         fields.path = path.to_string_lossy().into_owned();
         let mut service = self.service.clone();
         let stream_path = stream.path.to_string_lossy();
-        for (name, value) in [&*stream_path, &fields.path]
+        let path_fields = [&*stream_path, &fields.path]
             .into_iter()
             .map(find_path_fields)
-            .find(|found| !found.is_empty())
-            .unwrap_or_default()
-        {
+            .find(|found| !found.is_empty());
+        if path_fields.is_some() {
+            let pod_fields = (self.pod_labels.as_ref()).and_then(|it| it.list_fields(&stream.path));
+            fields.has_unknown_pod_labels = pod_fields.is_none();
+            fields.labels.extend(pod_fields.unwrap_or_default());
+        }
+        for (name, value) in path_fields.unwrap_or_default() {
             fields.labels.entry(name.to_owned()).or_insert(value);
         }
         if let Some(pattern) = &self.path_pattern

@@ -83,7 +83,11 @@ impl Store {
         directories: AgentDirectories,
         predecessor: Option<&Store>,
     ) -> Result<Store, OpenError> {
-        let create_source = |source| Source::new(&config, source).map(Arc::new);
+        let create_source = |source| {
+            let mut source = Source::new(&config, source)?;
+            source.pod_labels.clone_from(&directories.pod_labels);
+            Ok(Arc::new(source))
+        };
         let sources = config
             .sources
             .iter()
@@ -115,6 +119,7 @@ impl Store {
             node: config.node.clone(),
             fingerprint_seed: config.fingerprint_seed,
             sources,
+            pod_labels: directories.pod_labels,
             catalog,
             scan_cache: ScanCache::open(config.index.as_ref().map(|index| &*index.directory)),
             tail_cache: TailCache::default(),
@@ -254,6 +259,7 @@ impl LogStore for Store {
         let problems = layout.listing.problems.iter();
         let mut status = StoreStatus {
             file_count: layout.files.len() as u64,
+            has_no_sources: self.shared.sources.is_empty(),
             services: services.into_iter().cloned().collect(),
             log_bytes: layout
                 .files

@@ -35,11 +35,14 @@ pub use name_index::NameIndex;
 pub use query_secret::{
     PermitKey, QuerySecret, Token, derive_pull_token, verify_gateway_certificate, verify_permit,
 };
-pub use registry::{Enrolment, Pool, Registry, Termination, Terminations, count_majority};
+pub use registry::{
+    Enrolment, KubernetesPool, Pool, Registry, Termination, Terminations, count_majority,
+};
 pub use request::UserSigner;
 pub use roster::{
-    Applicant, Ballot, Batch, Commit, Decision, FIRST_ROSTER_SERIAL, LogRange, OperatorAction,
-    Proposal, Roster, Update, Vote, is_roster_serial,
+    Applicant, Application, Attestation, Ballot, Batch, Commit, Decision, FIRST_ROSTER_SERIAL,
+    LogRange, NodeClaim, NodeFact, OperatorAction, Proposal, Roster, Update, Vote,
+    is_roster_serial,
 };
 pub use signature::PublicKey;
 pub use store::{PoolSetup, ROSTER_FILE_NAME, TrustPaths, TrustStore};

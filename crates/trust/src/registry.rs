@@ -31,10 +31,23 @@ pub struct Pool {
     pub certificate_lifetime: i64,
     /// The users who may reconcile the pool.
     pub operators: Vec<String>,
+    /// If set, a join token alone admits no node.
+    pub kubernetes: Option<KubernetesPool>,
+}
+
+/// The Nodes of a Kubernetes cluster, whose agents join with their pods' service account tokens.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct KubernetesPool {
+    /// `NAMESPACE/NAME`
+    pub service_account: String,
+    /// The labels that each of its Nodes has.
+    pub node_selector: BTreeMap<String, String>,
+    /// From this age on, a Node whose agent has not joined is missing.
+    pub join_timeout: i64,
 }
 
 /// How a node belongs to a pool.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Enrolment {
     pub pool: String,
     /// `None` for a machine that the autoscaler lists, and that has not joined.
@@ -43,6 +56,8 @@ pub struct Enrolment {
     pub token_id: u64,
     /// How far the node's lines have been dated ahead of its clock.
     pub max_lead: i64,
+    /// In a Kubernetes pool.
+    pub node_uid: Option<String>,
 }
 
 /// A node of an ephemeral pool that is gone with its logs, which ended at [`Node::retired`].
@@ -75,6 +90,11 @@ impl Node {
     /// `None` for a fixed node, whose key only its certificate states.
     pub fn get_key(&self) -> Option<&PublicKey> {
         self.enrolment.as_ref()?.key.as_ref()
+    }
+
+    /// See [`Enrolment::node_uid`].
+    pub fn get_node_uid(&self) -> Option<&String> {
+        self.enrolment.as_ref()?.node_uid.as_ref()
     }
 
     /// Whether the autoscaler lists this machine, and it has not joined.

@@ -23,6 +23,8 @@ pub(crate) enum Purpose {
     Update,
     Leave,
     Vote,
+    Application,
+    Attestation,
 }
 
 impl Purpose {
@@ -37,6 +39,8 @@ impl Purpose {
             Purpose::Update => "node update",
             Purpose::Leave => "leave request",
             Purpose::Vote => "vote",
+            Purpose::Application => "pod's application",
+            Purpose::Attestation => "attestation",
         }
     }
 

@@ -2,13 +2,16 @@
 
 use super::{Context, PHASE_TIMEOUT};
 use insitu_protocol::WireError;
-use insitu_protocol::registry::{RegistryRequest, RegistryResponse, ask_registrars};
+use insitu_protocol::registry::{
+    PodApplication, RegistryRequest, RegistryResponse, ask_registrars,
+};
 use insitu_protocol::runtime::{JobKind, run_blocking, run_until, to_duration};
 use insitu_query::Micros;
 use insitu_query::time::{HOUR, MINUTE};
 use insitu_transport::TransportError;
 use insitu_trust::{
-    Applicant, Inventory, LogRange, Node, PoolSetup, Proposal, TrustError, Verifier,
+    Applicant, Application, Inventory, LogRange, Node, NodeKey, PoolSetup, Proposal, TrustError,
+    Verifier,
 };
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -94,7 +97,7 @@ impl Context {
             return Ok(());
         }
         let proposal = Proposal::Charter(charter.as_bytes().to_vec());
-        self.submit_until_decided(proposal).await
+        self.submit_proposal(proposal).await
     }
 
     async fn admit_pool_node(&self, setup: &PoolSetup) -> Result<(), TrustError> {
@@ -103,8 +106,7 @@ impl Context {
         let log_range = self.measure_log_range().await.unwrap_or_default();
         loop {
             let serial = self.get_serial();
-            let proposal = self.build_proposal(setup, log_range)?;
-            match self.submit_until_decided(proposal).await {
+            match self.submit_own_entry(setup, log_range).await {
                 // The proposal may have been for an outdated entry.
                 Err(_) if self.confirm_roster(PHASE_TIMEOUT).await > Some(serial) => {}
                 result => return result,
@@ -112,11 +114,12 @@ impl Context {
         }
     }
 
-    fn build_proposal(
+    /// Has the registrars list this node at its address, with `log_range`.
+    async fn submit_own_entry(
         &self,
         setup: &PoolSetup,
         log_range: LogRange,
-    ) -> Result<Proposal, TrustError> {
+    ) -> Result<(), TrustError> {
         let (inventory, credential) = (self.get_inventory(), self.get_store().get_credential());
         let applicant = Applicant {
             name: self.get_name().to_owned(),
@@ -125,17 +128,41 @@ impl Context {
             log_range,
         };
         let termination = inventory.find_termination(&applicant.name, &applicant.key);
-        match (self.find_own_entry(&inventory)).or(termination.map(|record| &record.node)) {
-            Some(node) => Proposal::build_update(&applicant, node, &credential),
-            None => Proposal::build_join(&applicant, setup.token.as_ref().map_err(Clone::clone)?),
-        }
+        let entry = self.find_own_entry(&inventory);
+        let is_current = entry.is_some_and(|node| node.address == setup.address);
+        let node = entry.or(termination.map(|record| &record.node)).cloned();
+        drop(inventory);
+        let get_token = || setup.token.as_ref().map_err(Clone::clone);
+        let proposal = match (&setup.service_account_token_path, &node) {
+            (Some(token_path), _) if !is_current => {
+                let key = NodeKey::from_credential(&credential);
+                let application = Application::sign(&applicant, node.as_ref(), &key)?;
+                let pool = &get_token()?.grant.pool;
+                // The token may expire while the registrars are unavailable.
+                let build_request = || {
+                    PodApplication::load(pool, application.clone(), token_path)
+                        .map(RegistryRequest::SubmitPod)
+                };
+                return self.submit_until_decided(build_request).await;
+            }
+            (_, Some(node)) => Proposal::build_update(&applicant, node, &credential)?,
+            (_, None) => Proposal::build_join(&applicant, get_token()?)?,
+        };
+        self.submit_proposal(proposal).await
     }
 
-    /// Returns once this node has the roster in which `proposal` holds, or it is refused.
-    async fn submit_until_decided(&self, proposal: Proposal) -> Result<(), TrustError> {
-        let request = RegistryRequest::Submit(proposal);
+    async fn submit_proposal(&self, proposal: Proposal) -> Result<(), TrustError> {
+        let build_request = || Ok(RegistryRequest::Submit(proposal.clone()));
+        self.submit_until_decided(build_request).await
+    }
+
+    /// Returns once this node has the roster in which the request's proposal holds, or it is refused.
+    async fn submit_until_decided(
+        &self,
+        build_request: impl Fn() -> Result<RegistryRequest, TrustError>,
+    ) -> Result<(), TrustError> {
         loop {
-            match self.ask_registrars(&request).await {
+            match self.ask_registrars(&build_request()?).await {
                 Some((name, RegistryResponse::Committed { serial }))
                     if self.pull_update(&name, serial).await =>
                 {
@@ -196,7 +223,7 @@ impl Context {
             if let Some(charter) = find_new() {
                 proposed_serial = charter.inventory.serial;
                 let proposal = Proposal::Charter(charter.as_bytes().to_vec());
-                if let Err(error) = self.submit_until_decided(proposal).await {
+                if let Err(error) = self.submit_proposal(proposal).await {
                     tracing::warn!(%error, "the registrars refuse this node's inventory");
                 }
             }
@@ -242,11 +269,8 @@ impl Context {
             let ranges = entry.map(LogRange::from_node).zip(log_range);
             drop(inventory);
             if needs_return() || ranges.is_some_and(|(known, new)| known.unite(new) != known) {
-                let result = match self.build_proposal(setup, log_range.unwrap_or_default()) {
-                    Ok(proposal) => self.submit_until_decided(proposal).await,
-                    Err(error) => Err(error),
-                };
-                if let Err(error) = result {
+                let log_range = log_range.unwrap_or_default();
+                if let Err(error) = self.submit_own_entry(setup, log_range).await {
                     tracing::error!(%error, "the registrars refuse this node");
                     sleep_until(next_check).await;
                 }

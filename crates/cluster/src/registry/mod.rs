@@ -7,11 +7,13 @@
 //! | `confirmation` | On a coordinator: asks a majority whether its roster is current |
 //! | `updates` | Announces each change along the grid, and pulls those that a node lacks |
 //! | `member` | Joins, returns after a termination, and renews the certificate |
+//! | `kubernetes` | On a registrar: checks pods' tokens and Nodes with the API server |
 //! | `server` | Checks who may ask what |
 //! | `state` | What those keep in memory |
 
 mod acceptor;
 mod confirmation;
+mod kubernetes;
 mod member;
 mod proposer;
 mod recovery;
@@ -24,7 +26,7 @@ pub(crate) use server::serve_registry_request;
 pub(crate) use state::RegistryState;
 
 use crate::resources::Resources;
-use futures::future::{BoxFuture, join3};
+use futures::future::{BoxFuture, join4};
 use futures::stream::FuturesUnordered;
 use insitu_protocol::WireError;
 use insitu_protocol::registry::{RegistryRequest, RegistryResponse, send_registry_request};
@@ -66,7 +68,9 @@ pub(crate) async fn run_registry_tasks(resources: &Arc<Resources>) {
             }
         };
         let member = context.maintain_membership();
-        join3(run_registrar, member, context.probe_silent_registrars()).await;
+        let probes = context.probe_silent_registrars();
+        let kubernetes = Box::pin(context.reconcile_kubernetes_pools());
+        join4(run_registrar, member, probes, kubernetes).await;
     };
     futures::future::join(run_roles, context.pull_requested_updates()).await;
 }

@@ -172,7 +172,7 @@ impl Context {
     /// Sends `request` to the registrars of `inventory`, and returns what `read` makes of the responses of a majority.
     ///
     /// This node answers first, so a starting registrar that has heard from all others knows of every running phase.
-    async fn gather_majority<T>(
+    pub(super) async fn gather_majority<T>(
         &self,
         inventory: &Inventory,
         request: RegistryRequest,

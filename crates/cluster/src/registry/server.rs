@@ -4,7 +4,8 @@ use super::{Context, PHASE_TIMEOUT};
 use crate::resources::Resources;
 use insitu_protocol::Wire;
 use insitu_protocol::registry::{
-    RegistryRequest, RegistryResponse, decode_registry_message, encode_registry_message,
+    PodApplication, RegistryRequest, RegistryResponse, decode_registry_message,
+    encode_registry_message,
 };
 use insitu_protocol::runtime::{JobKind, run_with};
 use insitu_transport::Peer;
@@ -22,7 +23,11 @@ pub(crate) async fn serve_registry_request(
     let response = match (Context::new(resources), decode_registry_message(request)) {
         (
             Some(context),
-            Ok(request @ (RegistryRequest::Enrol(_) | RegistryRequest::GetRoster { .. })),
+            Ok(
+                request @ (RegistryRequest::Enrol(_)
+                | RegistryRequest::EnrolPod(_)
+                | RegistryRequest::GetRoster { .. }),
+            ),
         ) => {
             let permits = &resources.membership.registry.snapshot_permits;
             permit = timeout(PHASE_TIMEOUT, permits.0.acquire()).await.ok();
@@ -72,6 +77,7 @@ impl Context {
             (Peer::Token(_), RegistryRequest::Enrol(proposal)) => {
                 self.enrol_applicant(proposal).await
             }
+            (Peer::Token(_), RegistryRequest::EnrolPod(pod)) => self.enrol_pod(pod).await,
             (Peer::User(_), RegistryRequest::Submit(proposal)) => {
                 self.answer_submission(proposal).await
             }
@@ -134,6 +140,15 @@ impl Context {
             } => self.answer_ballot(node, serial, ballot, Some(batch)).await,
             RegistryRequest::Require { serial } => self.require_roster(node, serial).await,
             RegistryRequest::GetBallotState => self.report_ballot_state().await,
+            RegistryRequest::EnrolPod(pod) => self.enrol_pod(pod).await,
+            RegistryRequest::SubmitPod(pod) => match self.review_application(pod).await {
+                Ok(proposal) => self.answer_submission(proposal).await,
+                Err(response) => response,
+            },
+            RegistryRequest::Attest { .. } if !self.get_inventory().is_registrar(node) => {
+                RegistryResponse::Refused("only a registrar may ask for an attestation".into())
+            }
+            RegistryRequest::Attest { claim, token } => self.attest_claim(&claim, &token).await,
         }
     }
 
@@ -162,6 +177,13 @@ impl Context {
             })
         });
         convert_result(enrol.await)
+    }
+
+    async fn enrol_pod(&self, pod: PodApplication) -> RegistryResponse {
+        match self.review_application(pod).await {
+            Ok(proposal) => self.enrol_applicant(proposal).await,
+            Err(response) => response,
+        }
     }
 
     /// The certificate is for the key in the roster, so it is of no use to anybody else.

@@ -18,6 +18,8 @@ pub(crate) struct RegistryState {
     pub(super) availability: Mutex<Availability>,
     /// When a query first met an inventory with registrars, and no roster yet.
     pub(super) first_roster_wait: OnceLock<Instant>,
+    /// When this registrar last logged that it cannot confirm a Kubernetes Node.
+    pub(super) last_api_warning: Mutex<Option<Instant>>,
     /// The registrars with stored state that have had no newer inventory since the agent's start.
     pub compared_registrars: Mutex<BTreeSet<String>>,
     pub pulls: Pulls,

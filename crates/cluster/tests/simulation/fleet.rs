@@ -230,6 +230,7 @@ impl Fleet {
             memory: memory.clone(),
             metrics: metrics.clone(),
             status: Arc::default(),
+            kubernetes: None,
         };
         *node.status.lock() = config.status.clone();
         let (listener, incoming) = mpsc::channel(1 << 20);

@@ -155,6 +155,7 @@ impl PoolFleet {
             store = store.with_pool_setup(PoolSetup {
                 address: address.to_string(),
                 token: Ok(self.token.clone()),
+                service_account_token_path: None,
             });
         }
         let store = Arc::new(store);
@@ -181,6 +182,7 @@ impl PoolFleet {
             memory: insitu_memory::MemoryPool::new(0),
             metrics: Arc::default(),
             status: Arc::clone(&status),
+            kubernetes: None,
         };
         let (listener, incoming) = mpsc::channel(1 << 20);
         self.switch.state.lock().listeners.insert(address, listener);

@@ -6,11 +6,11 @@ use crate::config::{Address, Name};
 use crate::deployment::{AGENT_CONFIG_FILE_NAME, CREDENTIAL_FILE_NAME, INVENTORY_FILE_NAME};
 use crate::registry_client::{RegistryClient, RegistryError, list_registrars};
 use anyhow::{Context, bail, ensure};
-use insitu_protocol::registry::{RegistryRequest, RegistryResponse};
+use insitu_protocol::registry::{PodApplication, RegistryRequest, RegistryResponse};
 use insitu_protocol::runtime::run_with;
 use insitu_trust::{
-    Applicant, Credential, JoinToken, LogRange, NodeKey, PoolSetup, Proposal, ROSTER_FILE_NAME,
-    Role, Roster, TrustError, Visibility, get_current_time, write_atomically,
+    Applicant, Application, Credential, JoinToken, LogRange, NodeKey, PoolSetup, Proposal,
+    ROSTER_FILE_NAME, Role, Roster, TrustError, Visibility, get_current_time, write_atomically,
 };
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -24,6 +24,7 @@ const CONFIG_COMMENT: &str =
 
 pub struct PoolNode {
     pub token_path: PathBuf,
+    pub service_account_token_path: Option<PathBuf>,
     pub name: Name,
     pub address: Address,
     pub state_directory: PathBuf,
@@ -70,8 +71,12 @@ impl PoolNode {
             &directory.join(INVENTORY_FILE_NAME),
             roster.charter.as_bytes(),
         )?;
-        let address = self.address.to_string();
-        Ok((config_path, PoolSetup { address, token }))
+        let setup = PoolSetup {
+            address: self.address.to_string(),
+            token,
+            service_account_token_path: self.service_account_token_path.clone(),
+        };
+        Ok((config_path, setup))
     }
 
     fn load_credential(&self, token: Option<&JoinToken>) -> anyhow::Result<Option<Credential>> {
@@ -132,12 +137,19 @@ impl PoolNode {
             key: key.get_public_key()?,
             log_range: LogRange::default(),
         };
-        let request = RegistryRequest::Enrol(Proposal::build_join(&applicant, &token)?);
+        let build_request = || match &self.service_account_token_path {
+            Some(path) => {
+                let application = Application::sign(&applicant, None, &key)?;
+                PodApplication::load(&token.grant.pool, application, path)
+                    .map(RegistryRequest::EnrolPod)
+            }
+            None => Proposal::build_join(&applicant, &token).map(RegistryRequest::Enrol),
+        };
         let client = RegistryClient::new(&token.credential, token.registrars.clone())?;
         let ask = async {
             loop {
                 token.grant.check_expiry(get_current_time())?;
-                match client.send_request(&request, WARNING_PERIOD).await {
+                match client.send_request(&build_request()?, WARNING_PERIOD).await {
                     Err(error @ RegistryError::Unavailable(_)) => {
                         eprintln!("warning: the agent waits to join: {error}");
                     }

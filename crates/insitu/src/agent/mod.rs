@@ -14,6 +14,7 @@ mod systemd;
 use crate::config::AgentFile;
 use crate::deployment::ADOPTED_INVENTORY_FILE_NAME;
 use crate::host;
+use crate::kubernetes::{ApiClient, start_pod_watch};
 use anyhow::{Context, anyhow, ensure};
 use insitu_cluster::{AgentConfig, Limits, run_agent};
 use insitu_memory::MemoryPool;
@@ -68,8 +69,11 @@ pub fn run_daemon(
     let shares_writer_clock = socket.is_none() || config.simulated_clock_offset.is_some();
     let socket = socket.map_or_else(|| socket::bind_socket(config.listen, &node.address), Ok)?;
     let query_limits = watch::Sender::new(config.limits.get_query_limits());
-    let agent_config =
-        build_agent_config(config, &node, shares_writer_clock, query_limits.subscribe());
+    let api_client = Arc::new(ApiClient::new(config.kubernetes.clone()));
+    let agent_config = AgentConfig {
+        kubernetes: Some(api_client.clone()),
+        ..build_agent_config(config, &node, shares_writer_clock, query_limits.subscribe())
+    };
     memory::start_purge_thread(query_limits.subscribe())?;
 
     let scheduler = Scheduler::new(config.limits.scan_threads.get(), config.limits.nice)?;
@@ -82,7 +86,9 @@ pub fn run_daemon(
             query_limits,
             logger: logger.clone(),
         };
-        let reloader = reload::Reloader::open(config_path, config, &node, trust.clone(), limited_parts)?;
+        let pod_labels = (config.kubernetes.pod_labels)
+            .then(|| start_pod_watch(api_client, &node.name, &config.state_directory));
+        let reloader = reload::Reloader::open(config_path, config, &node, trust.clone(), limited_parts, pod_labels)?;
         let store: Arc<dyn LogStore> = reloader.store.clone();
         let reloadable_store = reloader.store.clone();
         tokio::spawn(reloader.run(reload_signals));
@@ -213,6 +219,7 @@ fn build_agent_config(
         memory: MemoryPool::get_process_pool().clone(),
         metrics: Arc::default(),
         status: Arc::default(),
+        kubernetes: None,
     }
 }
 

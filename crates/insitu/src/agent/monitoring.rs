@@ -1,4 +1,4 @@
-//! The HTTP endpoints `/metrics` and `/health`. They need no credential, so they expose counts and no log content.
+//! The HTTP endpoints `/metrics`, `/health` and `/ready`. They need no credential, so they expose counts and no log content.
 
 use super::logging::LogCounters;
 use axum::Router;
@@ -39,7 +39,8 @@ impl Monitor {
     pub async fn serve(self, socket: TcpListener) -> std::io::Result<()> {
         let router = Router::new()
             .route("/metrics", get(get_metrics))
-            .route("/health", get(get_health));
+            .route("/health", get(get_health))
+            .route("/ready", get(get_readiness));
         axum::serve(socket, router.with_state(Arc::new(self))).await
     }
 
@@ -268,6 +269,19 @@ async fn get_metrics(State(monitor): State<Arc<Monitor>>, headers: HeaderMap) ->
     };
     result.expect("writing to a String cannot fail");
     ([(header::CONTENT_TYPE, content_type)], body)
+}
+
+/// Succeeds once every later `complete` result lists this node.
+async fn get_readiness(State(monitor): State<Arc<Monitor>>) -> (StatusCode, &'static str) {
+    let status = &monitor.agent;
+    let is_admitted = status.admitted.is_cancelled() && status.refusal.get().is_none();
+    match is_admitted && status.joined.is_cancelled() && monitor.trust.is_inventory_confirmed() {
+        true => (StatusCode::OK, "ready\n"),
+        false => (
+            StatusCode::SERVICE_UNAVAILABLE,
+            "the agent has not joined\n",
+        ),
+    }
 }
 
 async fn get_health(State(monitor): State<Arc<Monitor>>) -> (StatusCode, String) {

@@ -6,7 +6,7 @@ use crate::config::{AgentFile, LimitsTable};
 use anyhow::{Context, ensure};
 use insitu_cluster::Limits;
 use insitu_model::store::{DeferredCheck, LogStore, Snapshot, SnapshotBounds, StoreStatus, Work};
-use insitu_storage::{AgentDirectories, Scheduler, Store, StoreConfig, start_wait};
+use insitu_storage::{AgentDirectories, PodLabels, Scheduler, Store, StoreConfig, start_wait};
 use insitu_trust::{Node, TrustStore, Verifier};
 use parking_lot::RwLock;
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,11 +18,12 @@ use tokio::signal::unix::Signal;
 use tokio::sync::{Notify, watch};
 
 /// The keys that the store is opened with. A key stands for all keys of its table too.
-const STORE_KEYS: [&str; 6] = [
+const STORE_KEYS: [&str; 7] = [
     "source",
     "labels",
     "log_directory",
     "log_directory_has_journals",
+    "has_logs",
     "index",
     "limits.scan_threads",
 ];
@@ -170,6 +171,7 @@ pub struct Reloader {
     applied_config: AgentFile,
     trust: Arc<TrustStore>,
     parts: LimitedParts,
+    pod_labels: Option<Arc<PodLabels>>,
 }
 
 impl Reloader {
@@ -180,10 +182,11 @@ impl Reloader {
         node: &Node,
         trust: Arc<TrustStore>,
         parts: LimitedParts,
+        pod_labels: Option<Arc<PodLabels>>,
     ) -> anyhow::Result<Reloader> {
         let seed = trust.get_inventory().fingerprint_seed;
         let store_config = build_store_config(config, node, seed, parts.scheduler.clone())?;
-        let store = Store::open(store_config, get_directories(config))?;
+        let store = Store::open(store_config, get_directories(config, &pod_labels))?;
         Ok(Reloader {
             store: Arc::new(ReloadableStore {
                 current: Arc::new(RwLock::new(OpenedStore {
@@ -199,6 +202,7 @@ impl Reloader {
             applied_config: config.clone(),
             trust,
             parts,
+            pod_labels,
         })
     }
 
@@ -233,8 +237,11 @@ impl Reloader {
             let (config, scheduler) = (&self.applied_config, self.parts.scheduler.clone());
             let store_config =
                 build_store_config(config, node, inventory.fingerprint_seed, scheduler)?;
-            self.store
-                .reopen(store_config, get_directories(config), node.clone())?;
+            self.store.reopen(
+                store_config,
+                get_directories(config, &self.pod_labels),
+                node.clone(),
+            )?;
             self.node = node.clone();
             tracing::info!("applied the inventory's labels");
         }
@@ -272,8 +279,11 @@ impl Reloader {
         if applied_keys.iter().any(|key| is_listed(key, &STORE_KEYS))
             || node.labels != self.node.labels
         {
-            self.store
-                .reopen(store_config, get_directories(&config), node.clone())?;
+            self.store.reopen(
+                store_config,
+                get_directories(&config, &self.pod_labels),
+                node.clone(),
+            )?;
             self.node = node.clone();
             self.applied_config = config;
         }
@@ -293,10 +303,11 @@ impl Reloader {
     }
 }
 
-fn get_directories(config: &AgentFile) -> AgentDirectories {
+fn get_directories(config: &AgentFile, pod_labels: &Option<Arc<PodLabels>>) -> AgentDirectories {
     AgentDirectories {
         private: Some(config.get_audit_directory()),
         file_state: Some(config.state_directory.join("files")),
+        pod_labels: pod_labels.clone(),
     }
 }
 

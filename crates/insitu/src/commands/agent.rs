@@ -20,6 +20,10 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE", conflicts_with = "config", requires_all = ["name", "address", "state_directory"])]
     join_token_file: Option<PathBuf>,
 
+    /// The pod's token for audience "insitu", which a pool with a `service_account` needs too
+    #[arg(long, value_name = "FILE", conflicts_with = "config")]
+    service_account_token_file: Option<PathBuf>,
+
     /// The name of this node of a pool
     #[arg(long, conflicts_with = "config")]
     name: Option<Name>,
@@ -50,10 +54,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
             address: Some(address),
             state_directory: Some(state_directory),
             log_directory,
+            service_account_token_file,
             ..
         } => {
             let node = PoolNode {
                 token_path,
+                service_account_token_path: service_account_token_file,
                 name,
                 address,
                 state_directory,

@@ -6,6 +6,7 @@ mod completions;
 mod demo;
 mod departures;
 mod generate;
+mod helm_values;
 mod init;
 mod local;
 mod mcp;
@@ -71,7 +72,7 @@ pub enum Command {
     Init(init::Arguments),
     /// Add or retire nodes, renew their credentials, publish or pull the inventory, or report a pool's departures
     Node(operator::Arguments<node::Action>),
-    /// Issue the tokens with which machines join a pool
+    /// Issue the tokens with which machines join a pool, or the values of the Helm chart
     Pool(operator::Arguments<pool::Action>),
     /// Issue or revoke users' credentials
     User(operator::Arguments<user::Action>),

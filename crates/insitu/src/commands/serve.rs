@@ -26,6 +26,10 @@ pub struct Arguments {
     #[arg(long, env = "INSITU_TOKEN", hide_env_values = true)]
     token: Option<String>,
 
+    /// Leave the token out of the URL that is printed, as when stdout goes to a log
+    #[arg(long, requires = "token")]
+    hide_token: bool,
+
     /// The server's certificate chain, in PEM
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_certificate: Option<PathBuf>,
@@ -101,7 +105,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
         },
     })
     .await?;
-    writeln!(std::io::stdout(), "ready: {}", server.get_url())?;
+    let mut url = server.get_url();
+    if arguments.hide_token {
+        url.truncate(url.find('#').unwrap_or(url.len()));
+    }
+    writeln!(std::io::stdout(), "ready: {url}")?;
     tokio::select! {
         result = server.run(client) => result?,
         () = stop_signal => {}

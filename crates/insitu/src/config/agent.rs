@@ -34,6 +34,8 @@ pub struct AgentFile {
     pub log_directory: Option<PathBuf>,
     /// Without a `[[source]]`, the systemd journals below `log_directory` are read too. `insitu local` sets it.
     pub log_directory_has_journals: bool,
+    /// False for a node without any source, such as a registrar in a pod.
+    pub has_logs: bool,
     /// For the diagnostics on stderr.
     pub log_level: LogLevel,
     pub clock_skew: Duration,
@@ -49,6 +51,7 @@ pub struct AgentFile {
     pub source: Vec<SourceTable>,
     pub index: IndexTable,
     pub limits: LimitsTable,
+    pub kubernetes: KubernetesTable,
     /// The same keys as [`AgentFile::load`] read them, for a reload to compare.
     #[serde(skip)]
     pub table: toml::Table,
@@ -66,6 +69,17 @@ pub struct IndexTable {
     pub backfill_per_second: ByteSize,
 }
 
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct KubernetesTable {
+    /// Asks the API server for the labels of the pods on the Node that has this agent's name.
+    pub pod_labels: bool,
+    /// A URL. `None` is the one in a pod's environment.
+    pub api_server: Option<String>,
+    /// Has the files `token` and `ca.crt`.
+    pub credential_directory: PathBuf,
+}
+
 const DEFAULT_CLOCK_SKEW: Micros = 500 * MILLISECOND;
 
 impl Default for AgentFile {
@@ -80,6 +94,7 @@ impl Default for AgentFile {
             state_directory: "/var/lib/insitu".into(),
             log_directory: None,
             log_directory_has_journals: false,
+            has_logs: true,
             log_level: LogLevel(tracing::Level::INFO.into()),
             clock_skew: Duration(DEFAULT_CLOCK_SKEW),
             simulated_clock_offset: None,
@@ -90,6 +105,7 @@ impl Default for AgentFile {
             source: Vec::new(),
             index: IndexTable::default(),
             limits: LimitsTable::default(),
+            kubernetes: KubernetesTable::default(),
             table: toml::Table::new(),
         }
     }
@@ -107,6 +123,16 @@ impl Default for IndexTable {
     }
 }
 
+impl Default for KubernetesTable {
+    fn default() -> KubernetesTable {
+        KubernetesTable {
+            pod_labels: false,
+            api_server: None,
+            credential_directory: "/var/run/secrets/kubernetes.io/serviceaccount".into(),
+        }
+    }
+}
+
 impl AgentFile {
     /// Reads `path` and makes its paths absolute.
     pub fn load(path: &Path) -> anyhow::Result<AgentFile> {
@@ -120,6 +146,7 @@ impl AgentFile {
             &mut file.credential,
             &mut file.inventory,
             &mut file.state_directory,
+            &mut file.kubernetes.credential_directory,
             log_directory,
         ];
         for path in paths.into_iter().chain(&mut file.index.directory) {
@@ -138,7 +165,12 @@ impl AgentFile {
             !self.registrar,
             "`registrar` applies only in an inventory file"
         );
-        if self.log_directory.is_none() {
+        if !self.has_logs {
+            ensure!(
+                self.source.is_empty() && self.log_directory.is_none(),
+                "a node with `has_logs = false` can have no [[source]] and no `log_directory`"
+            );
+        } else if self.log_directory.is_none() {
             ensure!(
                 !self.source.is_empty(),
                 "no logs to read: add a [[source]] with `paths`, or set `log_directory`"
@@ -176,7 +208,7 @@ impl AgentFile {
 
     /// The sources with absolute paths. Without a `[[source]]`, every log file below `log_directory` is one.
     pub fn resolve_sources(&self, log_directory: &Path) -> anyhow::Result<Vec<SourceConfig>> {
-        if self.source.is_empty() {
+        if self.source.is_empty() && self.has_logs {
             let mut source = SourceTable::default().resolve(log_directory)?;
             source.identity.reads_all_journals = self.log_directory_has_journals;
             return Ok(vec![source]);

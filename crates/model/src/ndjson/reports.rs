@@ -220,6 +220,7 @@ impl From<JsonNode> for NodeReport {
                 .clock_offset_ms
                 .map(|offset| (offset * MILLISECOND as f64).round() as Micros),
             store: StoreStatus {
+                has_no_sources: false,
                 file_count: health.file_count,
                 index_lag_bytes: health.index_lag_bytes,
                 log_bytes: health.log_bytes,

@@ -274,7 +274,8 @@ tag_struct!(StoreStatus {
     5: oldest_time,
     6: newest_time,
     7: notices,
-    8: services
+    8: services,
+    9: has_no_sources
 });
 tag_struct!(LoggedDuration {
     1: length,

@@ -2,7 +2,7 @@
 
 use crate::extract::ExtractedField;
 use crate::ids::IdKinds;
-use crate::names::{find_label, is_same_name};
+use crate::names::{find_label, is_same_name, starts_with_name};
 use insitu_formats::{Event, Role};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -41,12 +41,17 @@ pub struct SourceFields {
     pub node: String,
     pub path: String,
     pub service: String,
-    /// The node's labels and the groups of `path_pattern`.
+    /// The node's labels, the groups of `path_pattern` and a pod's labels.
     pub labels: BTreeMap<String, String>,
+    /// The file is a container's log, and `labels` lacks those of its pod.
+    pub has_unknown_pod_labels: bool,
 }
 
 /// The name of [`Target::RequestId`].
 pub const REQUEST_ID_NAME: &str = "request_id";
+
+/// The object whose members are the labels of a container's pod.
+pub const POD_LABELS_NAME: &str = "pod_labels";
 
 pub const CANONICAL_FIELDS: [(&str, Target); 10] = [
     ("time", Target::Time),
@@ -82,6 +87,15 @@ impl Target {
             Target::Path => Some(source.path.as_bytes()),
             Target::Named(name) => find_label(&source.labels, name).map(String::as_bytes),
             _ => None,
+        }
+    }
+
+    /// Whether the target may name a pod's label, in any spelling.
+    pub fn is_pod_label(&self) -> bool {
+        match self {
+            Target::Named(name) => starts_with_name(name, POD_LABELS_NAME.as_bytes()),
+            Target::Extracted(field) => field.logged.is_pod_label(),
+            _ => false,
         }
     }
 

@@ -12,6 +12,7 @@ fn build_source() -> SourceFields {
     let labels =
         [("region", "eu-west"), ("zone", "label")].map(|(name, value)| (name.into(), value.into()));
     SourceFields {
+        has_unknown_pod_labels: false,
         node: "pay-3".into(),
         path: "/var/log/app.log".into(),
         service: "payment".into(),

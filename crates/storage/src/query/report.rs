@@ -10,6 +10,7 @@ pub mod shared_files;
 pub mod snapshot_files;
 mod stem_services;
 mod undecided;
+mod unknown_pods;
 mod unknown_units;
 
 use crate::content::count_read_errors;
@@ -194,7 +195,7 @@ impl NodeSnapshot {
                 });
             }
         }
-        if self.files.is_empty() {
+        if self.files.is_empty() && !self.shared.sources.is_empty() {
             gaps.push(Gap {
                 window,
                 reason: GapReason::BeforeOldestLog,

@@ -6,34 +6,39 @@ use crate::query::select::selection::{Projection, Value, split_field_names};
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
 use insitu_model::causes::masking::write_template;
 use insitu_model::causes::templates::Templates;
-use insitu_model::coverage::{DeletedContent, Gap};
+use insitu_model::coverage::{DeletedContent, Gap, GapReason};
 use insitu_model::facts::FactSpec;
 use insitu_model::late_lines::LateLines;
 use insitu_model::links::{FoundEvent, IdPresence, LinkSnapshot, Pair, QueryFields, TupleOrigin};
 use insitu_model::record::{EventId, Line, LineKey, compare_results};
 use insitu_model::store::{
     FoundLines, LinePage, LineSearch, MAX_RUN_TUPLES, ParsedEvent, Snapshot, SnapshotReport,
-    StepCounts, StepScan, Tuple, TupleRun, Work,
+    StepCounts, StepScan, Tuple, TupleRun, Work, get_log_id,
 };
 use insitu_model::timeline::find_logged_duration;
 use insitu_query::Micros;
-use insitu_query::filter::Filter;
+use insitu_query::filter::{Filter, Target};
 use insitu_query::ids::{Id, LoggedId, Rank};
 use insitu_query::pattern::StepMask;
 use insitu_query::time::{Window, get_current_time};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Continue};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 /// Blank lines and a line's end take up to this many bytes between neighbours.
 const MAX_NEIGHBOUR_DISTANCE: u64 = 8;
+
+const POD_LABELS_DETAIL: &str = "ambiguous: a saved result lacks the labels of its pods";
 
 pub(super) struct SavedSnapshot {
     logs: Arc<SavedLogs>,
     work: Arc<Work>,
     fields: OnceLock<Arc<QueryFields>>,
     id_presence: OnceLock<IdPresence>,
+    /// Set once a call has named a pod's label, which no saved result has.
+    needs_pod_labels: AtomicBool,
 }
 
 impl SavedSnapshot {
@@ -43,11 +48,17 @@ impl SavedSnapshot {
             work,
             fields: OnceLock::new(),
             id_presence: OnceLock::new(),
+            needs_pod_labels: AtomicBool::new(false),
         }
     }
 
     fn get_fields(&self) -> &QueryFields {
         self.fields.get_or_init(Arc::default)
+    }
+
+    fn record_pod_label_use(&self, filter: &Filter, targets: &[Target]) {
+        let is_used = filter.tests_pod_label() || targets.iter().any(Target::is_pod_label);
+        self.needs_pod_labels.fetch_or(is_used, Relaxed);
     }
 
     fn visit_lines<'a>(
@@ -91,6 +102,7 @@ impl SavedSnapshot {
         window: Window,
         mut visit: impl FnMut(&'a Line, &ParsedEvent<'_>),
     ) {
+        self.record_pod_label_use(filter, &[]);
         self.visit_window(window, |line, parsed| {
             if filter.matches(parsed.event, parsed.source) {
                 visit(line, parsed);
@@ -237,6 +249,7 @@ impl Snapshot for SavedSnapshot {
 
     fn aggregate(&self, filter: &Filter, window: Window, spec: &AggregateSpec) -> Aggregate {
         let projection = Projection::from_aggregate(spec, &self.get_fields().extracts);
+        self.record_pod_label_use(filter, &projection.targets);
         let (mut aggregate, mut values) = (Aggregate::default(), Vec::<Value>::new());
         self.visit_matches(filter, window, |_, parsed| {
             values.clear();
@@ -303,11 +316,24 @@ impl Snapshot for SavedSnapshot {
             window: gap.window.intersect(window),
             ..gap.clone()
         };
-        SnapshotReport {
+        let mut report = SnapshotReport {
             snapshot_time: get_current_time(),
             gaps: gaps.map(clip_gap).collect(),
             ..SnapshotReport::default()
+        };
+        for (stream, source) in (0..).zip(&self.logs.sources) {
+            if source.has_unknown_pod_labels && self.needs_pod_labels.load(Relaxed) {
+                report.ambiguous_logs.push((get_log_id(stream), window));
+                report.gaps.push(Gap {
+                    window,
+                    reason: GapReason::Ambiguous,
+                    path: Some(source.path.clone()),
+                    round: None,
+                    detail: Some(POD_LABELS_DETAIL.into()),
+                });
+            }
         }
+        report
     }
 }
 
@@ -342,6 +368,9 @@ impl LinkSnapshot for SavedSnapshot {
     ) {
         let fields = self.get_fields();
         let projection = Projection::from_facts(spec, &fields.extracts);
+        for step in steps {
+            self.record_pod_label_use(&step.filter, &projection.targets);
+        }
         let window = steps.iter().map(|step| step.window).reduce(Window::unite);
         let mut run = TupleRun::default();
         self.visit_window(window.unwrap_or(Window::ALL), |line, parsed| {

@@ -66,7 +66,9 @@ impl Layout {
         }
         work.report_progress();
         let read_error_count = count_read_errors();
-        let cached = (shared.layout_cache).select_files((&listing, has_all_files), &segments);
+        let label_version = (shared.pod_labels.as_ref()).map_or(0, |labels| labels.get_version());
+        let cached =
+            (shared.layout_cache).select_files((&listing, has_all_files), &segments, label_version);
         read_new_starts(shared, &listing, &cached, &segments, time, work);
         let file_count = listing.streams.iter().map(|it| it.generations.len()).sum();
         let (mut files, mut new_layouts) = (Vec::with_capacity(file_count), Vec::new());

@@ -32,6 +32,8 @@ pub struct CachedFiles {
     file_set_id: u64,
     /// [`count_read_errors`] when no layout had one.
     read_error_count: u64,
+    /// Of the pods' labels, which the fields of a layout include.
+    label_version: u64,
     segments: Arc<SegmentSet>,
     /// In the order of the listing.
     entries: Vec<Option<CachedFile>>,
@@ -71,6 +73,11 @@ fn get_address(generation: &Arc<Generation>) -> usize {
 
 fn list_generations(listing: &Listing) -> impl Iterator<Item = &Arc<Generation>> {
     listing.streams.iter().flat_map(|it| &it.generations)
+}
+
+/// A running query may be about to compute the fields of `layout`.
+fn may_be_pod_log(layout: &FileLayout) -> bool {
+    (layout.fields.get()).is_none_or(|fields| fields.labels.contains_key("pod"))
 }
 
 /// Whether the parts of `layout` are exactly its extents in `segments`, and none is damaged.
@@ -156,6 +163,7 @@ impl CachedFiles {
         CachedFiles {
             file_set_id: self.file_set_id,
             read_error_count: self.read_error_count,
+            label_version: self.label_version,
             segments: self.segments.clone(),
             entries,
         }
@@ -168,11 +176,14 @@ impl LayoutCache {
         &self,
         (listing, is_whole): (&Listing, bool),
         segments: &Arc<SegmentSet>,
+        label_version: u64,
     ) -> Arc<CachedFiles> {
         let cached = self.files.lock().clone();
+        let has_same_labels = cached.label_version == label_version;
         let read_error_count = count_read_errors();
         let is_unchanged = Arc::ptr_eq(&cached.segments, segments)
             && cached.read_error_count == read_error_count
+            && has_same_labels
             && !segments.segments.iter().any(|segment| segment.is_damaged());
         if is_unchanged && is_whole && cached.file_set_id == listing.file_set_id {
             return cached;
@@ -188,6 +199,7 @@ impl LayoutCache {
             };
             let is_valid = || {
                 file.layout.content.read_error.get().is_none()
+                    && (has_same_labels || !may_be_pod_log(&file.layout))
                     && has_current_extents(&file.layout, segments)
             };
             (is_unchanged || is_valid()).then(|| file.clone())
@@ -195,6 +207,7 @@ impl LayoutCache {
         Arc::new(CachedFiles {
             file_set_id: listing.file_set_id,
             read_error_count,
+            label_version,
             segments: segments.clone(),
             entries: list_generations(listing)
                 .enumerate()

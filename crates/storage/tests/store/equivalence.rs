@@ -203,6 +203,7 @@ fn a_scan_equals_a_direct_parse() {
         let store = open_scanning(logs.path());
         let labels = create_config(logs.path(), None).labels;
         let source = SourceFields {
+            has_unknown_pod_labels: false,
             node: "node-1".into(),
             service: "app".into(),
             labels,

@@ -5,10 +5,12 @@
 //! the signatures of a majority of the registrars. Each of those checks the change's [`Proposal`]s itself, so no single
 //! machine can add or remove a node.
 
+mod attestation;
 mod commit;
 mod operation;
 mod proposal;
 
+pub use attestation::{Application, Attestation, NodeClaim, NodeFact};
 pub use commit::{Ballot, Commit, Update, Vote};
 pub use proposal::{Applicant, Batch, Decision, LogRange, OperatorAction, Proposal};
 

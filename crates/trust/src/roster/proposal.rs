@@ -2,7 +2,7 @@
 
 use super::commit::{Change, hash_state};
 use super::operation::{Draft, Operation};
-use super::{Ballot, Commit, Roster, Vote};
+use super::{Attestation, Ballot, Commit, NodeClaim, NodeFact, Roster, Vote};
 use crate::signature::{
     PublicKey, Purpose, decode_value, parse_private_key, sign_value, verify_signature,
 };
@@ -32,6 +32,11 @@ pub enum Proposal {
     Leave(Vec<u8>),
     /// A user's signed request with an [`OperatorAction`].
     Operator(Vec<u8>),
+    /// A fact about a Node of a Kubernetes pool.
+    Attested {
+        claim: NodeClaim,
+        attestations: Vec<Attestation>,
+    },
 }
 
 /// What a pool's node states about itself.
@@ -147,12 +152,24 @@ impl Proposal {
         now: i64,
         credential: &Credential,
     ) -> Result<(Applicant, String), TrustError> {
-        let Proposal::Join { grant, applicant } = self else {
-            return Err(TrustError("a join token can only add a node".into()));
-        };
-        let (grant, applicant) = parse_join(grant, applicant, credential)?;
-        Draft::new(Some(roster), now, credential).judge_join(&grant, &applicant)?;
-        Ok((applicant, grant.pool))
+        let create_draft = || Draft::new(Some(roster), now, credential);
+        match self {
+            Proposal::Join { grant, applicant } => {
+                let (grant, applicant) = parse_join(grant, applicant, credential)?;
+                create_draft().judge_join(&grant, &applicant)?;
+                Ok((applicant, grant.pool))
+            }
+            Proposal::Attested {
+                claim,
+                attestations,
+            } if let NodeFact::HasAgent(application) = &claim.fact => {
+                let draft = create_draft();
+                draft.verify_claim(claim, attestations)?;
+                let (applicant, _) = draft.check_application(claim, application)?;
+                Ok((applicant, claim.pool.clone()))
+            }
+            _ => Err(TrustError("a join token can only add a node".into())),
+        }
     }
 }
 
@@ -208,12 +225,12 @@ fn parse_join(
     Ok((grant, decode_value(Purpose::Join, applicant)?))
 }
 
-fn refuse<T>(cause: String) -> Result<T, TrustError> {
+pub(super) fn refuse<T>(cause: String) -> Result<T, TrustError> {
     Err(TrustError(cause))
 }
 
 /// A name appears in filters, results and terminals, and an address in messages.
-fn check_text(kind: &str, text: &str) -> Result<(), TrustError> {
+pub(super) fn check_text(kind: &str, text: &str) -> Result<(), TrustError> {
     let is_valid = (1..=MAX_TEXT_BYTES).contains(&text.len()) && !text.contains(char::is_control);
     match is_valid {
         true => Ok(()),
@@ -247,11 +264,18 @@ impl Draft<'_> {
             Proposal::Update(signed) => self.judge_update(signed)?,
             Proposal::Leave(signed) => self.judge_leave(signed)?,
             Proposal::Operator(signed) => return self.judge_operator_request(signed),
+            Proposal::Attested {
+                claim,
+                attestations,
+            } => {
+                self.verify_claim(claim, attestations)?;
+                return self.judge_claim(claim);
+            }
         };
         Ok(Vec::from_iter(operation))
     }
 
-    fn find_node(&self, name: &str) -> Option<(u32, &Node)> {
+    pub(super) fn find_node(&self, name: &str) -> Option<(u32, &Node)> {
         let index = self.inventory.find_index(name)?;
         Some((index as u32, &self.inventory.nodes[index])).filter(|it| !it.1.is_vacant())
     }
@@ -284,6 +308,7 @@ impl Draft<'_> {
                 "the registrars know no pool {pool:?}; run `insitu node publish`"
             ));
         }
+        self.refuse_kubernetes_pool(pool)?;
         match self.find_node(name) {
             Some((_, node)) if node.retired.is_some() => {
                 return refuse(format!(
@@ -306,14 +331,29 @@ impl Draft<'_> {
                 "the join token of pool {pool:?} is at its limit of {node_count} nodes"
             ));
         }
-        self.build_admission(applicant, pool, token_id).map(Some)
+        let enrolment = Enrolment {
+            pool: pool.clone(),
+            token_id,
+            ..Enrolment::default()
+        };
+        self.build_admission(applicant, enrolment).map(Some)
     }
 
-    fn build_admission(
+    /// Only an attested claim admits a node to such a pool.
+    fn refuse_kubernetes_pool(&self, pool: &str) -> Result<(), TrustError> {
+        match (self.inventory.find_pool(pool)).is_some_and(|it| it.kubernetes.is_some()) {
+            true => refuse(format!(
+                "pool {pool:?} has a `service_account`, so its agents need --service-account-token-file"
+            )),
+            false => Ok(()),
+        }
+    }
+
+    /// `enrolment` gets the key and the lead of `applicant`.
+    pub(super) fn build_admission(
         &self,
         applicant: &Applicant,
-        pool: &str,
-        token_id: u64,
+        enrolment: Enrolment,
     ) -> Result<Operation, TrustError> {
         check_text("name", &applicant.name)?;
         check_text("address", &applicant.address)?;
@@ -322,16 +362,15 @@ impl Draft<'_> {
             name: applicant.name.clone(),
             address: applicant.address.clone(),
             enrolment: Enrolment {
-                pool: pool.to_owned(),
                 key: Some(applicant.key),
-                token_id,
                 max_lead: applicant.log_range.max_lead,
+                ..enrolment
             },
             oldest_log: applicant.log_range.oldest,
         })
     }
 
-    fn check_capacity(&self, added_count: usize) -> Result<(), TrustError> {
+    pub(super) fn check_capacity(&self, added_count: usize) -> Result<(), TrustError> {
         let nodes = self.inventory.nodes.iter();
         match nodes.filter(|node| !node.is_vacant()).count() + added_count <= MAX_NODE_COUNT {
             true => Ok(()),
@@ -370,11 +409,12 @@ impl Draft<'_> {
                 else {
                     return refuse(format!("node {name:?} needs a join token"));
                 };
+                self.refuse_kubernetes_pool(&enrolment.pool)?;
                 let applicant = Applicant {
                     log_range: LogRange::from_node(node).unite(applicant.log_range),
                     ..applicant
                 };
-                (self.build_admission(&applicant, &enrolment.pool, enrolment.token_id)).map(Some)
+                (self.build_admission(&applicant, Enrolment::clone(enrolment))).map(Some)
             }
         }
     }
@@ -395,7 +435,7 @@ impl Draft<'_> {
     }
 
     /// The node's gap ends at `time` or now, whichever is later, and includes its lines that are dated ahead.
-    fn build_removal(&self, index: u32, time: i64, has_left: bool) -> Operation {
+    pub(super) fn build_removal(&self, index: u32, time: i64, has_left: bool) -> Operation {
         let node = &self.inventory.nodes[index as usize];
         let end = self.compute_end(node, time);
         let pool = (node.enrolment.as_ref()).and_then(|it| self.inventory.find_pool(&it.pool));
@@ -476,9 +516,7 @@ impl Draft<'_> {
                 address: String::new(),
                 enrolment: Enrolment {
                     pool: pool.clone(),
-                    key: None,
-                    token_id: 0,
-                    max_lead: 0,
+                    ..Enrolment::default()
                 },
                 oldest_log: None,
             });
@@ -487,6 +525,6 @@ impl Draft<'_> {
     }
 }
 
-fn is_in_pool(node: &Node, pool: &str) -> bool {
+pub(super) fn is_in_pool(node: &Node, pool: &str) -> bool {
     (node.enrolment.as_ref()).is_some_and(|enrolment| enrolment.pool == pool)
 }

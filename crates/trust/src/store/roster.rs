@@ -20,6 +20,8 @@ pub struct PoolSetup {
     pub address: String,
     /// Only a node that the roster has no record of needs it.
     pub token: Result<JoinToken, TrustError>,
+    /// In a Kubernetes pool. The kubelet replaces the file before the token expires.
+    pub service_account_token_path: Option<PathBuf>,
 }
 
 pub(super) struct RosterState {
