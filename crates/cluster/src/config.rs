@@ -84,6 +84,8 @@ pub struct Metrics {
     pub coordinated_query_count: AtomicU64,
     pub refused_query_count: AtomicU64,
     pub round_durations: crate::RoundDurations,
+    /// The calls that this node has run on its own logs, and the probes that it has answered.
+    pub call_count: AtomicU64,
     /// The calls repeated because a relay or an owner was silent or failed.
     pub hedge_count: AtomicU64,
     /// The calls to the log store that stopped making progress.

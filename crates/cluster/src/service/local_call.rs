@@ -93,6 +93,7 @@ fn start_call(
         matches!(call.mode, CallMode::First | CallMode::Later).then_some(call.task.tag);
     let call_session = session.clone();
     let resources = &session.resources;
+    resources.config.metrics.call_count.fetch_add(1, Relaxed);
     // An administrative request must reach a busy node, and a hedge joins a first round that runs already.
     let is_new_scan = call.mode == CallMode::First
         && !session.leaf.has_first_round()

@@ -14,6 +14,7 @@ mod clock_steps;
 mod completion;
 mod deferred_checks;
 mod fleet;
+mod incident;
 mod inline_tuples;
 mod late_nodes;
 mod limits;

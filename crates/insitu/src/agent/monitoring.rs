@@ -100,6 +100,11 @@ impl Monitor {
                 &queries.coordinated_query_count,
             ),
             (
+                "calls",
+                "Calls of queries that this node has run",
+                &queries.call_count,
+            ),
+            (
                 "hedges",
                 "Calls repeated for a silent or failed peer",
                 &queries.hedge_count,
