@@ -93,8 +93,10 @@ pub const SAMPLE_TIMEOUT: Duration = Duration::from_secs(2);
 pub const EARLY_REVISION_PERIOD: Duration = from_millis(700);
 /// A query's work gives way to that of new queries this long after its start, or after its last urgent call.
 pub const URGENT_PERIOD: Duration = from_millis(1_500);
+/// Until this age, a query adds a slow node as promptly as a healthy one, since a healthy node can look slow for a moment.
+pub const YOUNG_QUERY_AGE: Duration = Duration::from_secs(3);
 /// A node that answers after this silence is not needed for a useful answer.
-pub const RECOVERY_SILENCE: Duration = from_millis(650);
+pub const RECOVERY_SILENCE: Duration = Duration::from_secs(2);
 /// The passes that add such a node or a slow one are spread over at most this time.
 pub const MAX_RECOVERY_SPREAD: Duration = Duration::from_secs(8);
 /// The longest time between a late reply and the revision that includes it.

@@ -7,12 +7,14 @@ use super::cut::LateNodes;
 use super::health::NodeTable;
 use super::node_map::NodeMap;
 use super::plan::Plan;
+use super::publication::SentRevision;
 use super::usage::QueryUsage;
 use crate::fanout::{Tree, Updates};
 use crate::leaf::Operator;
 use crate::liveness::Contact;
 use crate::operators::fetch_traces::FetchTraces;
 use crate::operators::probe::Probe;
+use crate::operators::select_tuples::SelectTuples;
 use crate::resources::aggregate_memory::FREE_AGGREGATE_BYTES;
 use crate::session::Session;
 use bytes::Bytes;
@@ -21,7 +23,7 @@ use futures::stream::{BoxStream, SelectAll};
 use insitu_memory::{Purpose, Reservation};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_protocol::{
-    Block, Call, CallMode, End, Liveness, NodeIndex, Target, Task, Update, Urgency,
+    Block, Call, CallMode, End, Liveness, NodeIndex, Target, Task, Update, Urgency, encode,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -35,8 +37,17 @@ pub(super) struct Calls {
     /// By number.
     calls: BTreeMap<u32, OpenCall>,
     call_count: u32,
-    /// The pending nodes of the last revision.
+    /// The pending nodes of the last pass.
     pub late_nodes: Vec<NodeIndex>,
+    /// Those that it has left out as stalled. The query does not wait for them, but adds them if they answer.
+    stalled_nodes: Vec<NodeIndex>,
+    pub sent_revision: SentRevision,
+    /// The last pass has got a reply that the next one must request again.
+    pub has_unkept_replies: bool,
+    /// A reply to the first round has arrived since that round, and may change the result.
+    pub has_new_matches: bool,
+    /// See [`super::pass::Pass::should_restart`].
+    pub restart_count: u32,
     /// The last revision has a full page of traces, so the unfinished range of a slow node would add little. Its links
     /// and lines would have to be read again for the whole range, by the node that can least afford it.
     pub skips_slow_previews: bool,
@@ -106,6 +117,11 @@ impl Calls {
             calls: BTreeMap::new(),
             call_count: 0,
             late_nodes: Vec::new(),
+            stalled_nodes: Vec::new(),
+            sent_revision: SentRevision::default(),
+            has_unkept_replies: false,
+            has_new_matches: false,
+            restart_count: 0,
             queue_delay: Duration::ZERO,
             skips_slow_previews: false,
             urgency: plan.has_revisions.then_some(Urgency::Urgent),
@@ -264,8 +280,9 @@ impl Calls {
     }
 
     /// Drops the replies that the pass did not use.
-    pub fn finish_pass(&mut self, pending_nodes: Vec<NodeIndex>) {
-        self.nodes.add_revision(pending_nodes.clone());
+    pub fn finish_pass(&mut self, pending_nodes: Vec<NodeIndex>, stalled_nodes: Vec<NodeIndex>) {
+        self.stalled_nodes = stalled_nodes;
+        self.nodes.add_pass(pending_nodes.clone());
         if self.urgency == Some(Urgency::Urgent) {
             self.urgent_pass_end = Some(Instant::now());
         }
@@ -287,6 +304,7 @@ impl Calls {
             self.calls
                 .values_mut()
                 .for_each(|open| open.blocks.retain(|(block, _)| has_large_output(block)));
+            self.has_unkept_replies = true;
         }
     }
 
@@ -330,6 +348,10 @@ impl Calls {
         if let (Some(block), FetchTraces::TAG) = (&update.block, open.call.task.tag) {
             self.checks.confirm_nodes(&block.nodes);
         }
+        if let (Some(block), CallMode::First) = (&update.block, open.call.mode) {
+            self.has_new_matches |= open.call.task.tag != SelectTuples::TAG
+                || block.output != encode(&<SelectTuples as Operator>::Output::default());
+        }
         self.usage.add_usage(open.round, update.usage);
         let budget = self.session.resources.get_budget(Purpose::Retained);
         let byte_count = update.block.as_ref().map_or(0, Block::get_size_bytes) as u64;
@@ -344,6 +366,7 @@ impl Calls {
                 true => budget.try_reserve_spare(byte_count),
                 false => budget.try_reserve(byte_count),
             };
+            self.has_unkept_replies |= reservation.is_none();
             if let Some(reservation) = reservation {
                 self.unreserved_bytes -= byte_count;
                 open.blocks.push((block.clone(), reservation));
@@ -372,7 +395,9 @@ impl Calls {
 
     pub fn summarize_late_nodes(&self) -> LateNodes {
         let (nodes, mut late_nodes) = (&self.nodes, LateNodes::default());
-        for &node in &self.late_nodes {
+        // The next pass in any case adds a node that has stalled for long.
+        let is_back = |&&node: &&NodeIndex| !nodes.is_stalled(node) && !nodes.has_recovered(node);
+        for &node in (self.late_nodes.iter()).chain(self.stalled_nodes.iter().filter(is_back)) {
             let is_shown = !(self.skips_slow_previews && nodes.is_slow_scan(node));
             let has_progressed = nodes.has_progressed(node) && is_shown;
             late_nodes.add_node(
@@ -381,6 +406,7 @@ impl Calls {
                 has_progressed,
             );
         }
+        late_nodes.has_new_matches = self.has_new_matches;
         late_nodes.is_urgent = nodes.get_urgency() == Urgency::Urgent;
         late_nodes
     }

@@ -88,6 +88,9 @@ impl Pass<'_> {
         });
         let mut late_end = pin!(context.wait_for_repeated_scan_timeout());
         while let Some(deadline) = collector.advance(self) {
+            if request.round == Round::Fetch && !is_first && self.should_restart() {
+                self.restart().await;
+            }
             tokio::select! {
                 biased;
                 () = &mut end, if !collector.is_late => {
@@ -284,6 +287,7 @@ impl Collector<'_> {
             straggler_delay: nodes.get_round_timeout() - ROUND_TIMEOUT,
             silent_timeout: nodes.get_silent_timeout(),
             is_later_pass: !pass.calls.late_nodes.is_empty(),
+            is_repeatable: !pass.calls.has_unkept_replies,
             is_half_answered: self.is_half_answered(),
             is_small_fetch: self.request.round == Round::Fetch
                 && !pass.context.fetched_sets.lock().is_empty()

@@ -8,12 +8,14 @@
 use super::health::{Health, NodeWait};
 use insitu_protocol::timeouts::{
     EARLY_REVISION_PERIOD, LATER_PASS_TIMEOUT, MAX_RECOVERY_SPREAD, MAX_REVISION_DELAY,
-    ROUND_TIMEOUT, SUSPECT_TIMEOUT,
+    ROUND_TIMEOUT, SUSPECT_TIMEOUT, YOUNG_QUERY_AGE,
 };
 use std::time::Duration;
 
-/// Until a query has this many revisions with most nodes, the late reply of a healthy node starts a pass at once.
-const MAX_IMMEDIATE_REVISIONS: u32 = 4;
+/// Until a query has this many revisions with most nodes, the late reply of a healthy node gives another at once.
+pub(super) const MAX_IMMEDIATE_REVISIONS: u32 = 4;
+/// Until a query has had this many passes, any late reply starts a repeatable one at once.
+const MAX_IMMEDIATE_PASSES: u32 = 64;
 /// While more than one node in this many still works, the query is slow, and the first to finish starts no pass at once.
 const NODES_PER_WORKING_NODE: usize = 10;
 /// From this many revisions on, a pass that starts with no pending node is final.
@@ -22,6 +24,8 @@ const MAX_CUT_REVISIONS: u32 = 8;
 const RECOVERY_SPREAD_DIVISOR: u32 = 4;
 /// The time between two such passes, on average.
 const SPREAD_PER_QUERY: Duration = Duration::from_millis(100);
+/// The same for passes that call only that node, since it changes no winner.
+const SPREAD_PER_CHEAP_PASS: Duration = Duration::from_millis(10);
 
 /// How long the rounds of one pass wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +52,8 @@ pub(super) struct RoundWait {
     pub silent_timeout: Duration,
     /// Some revision has been sent.
     pub is_later_pass: bool,
+    /// See [`super::publication`].
+    pub is_repeatable: bool,
     /// It is a fetch that asks only a few nodes, since the replies of the others are kept.
     pub is_small_fetch: bool,
     /// A node that the last revision lacked has answered all its requests, and a cut would cost little coverage.
@@ -70,19 +76,26 @@ pub(super) struct LateNodes {
     finished_health: Option<Health>,
     /// Any has answered a request, or advanced its frontier.
     has_progressed: bool,
+    /// The first reply of any may change the result, and so the requests to the other nodes.
+    pub has_new_matches: bool,
     /// No revision has covered all healthy nodes.
     pub is_urgent: bool,
 }
 
-/// The revision that a query waits after.
-pub(super) struct LastRevision {
+/// The pass that a query waits after, and the last revision.
+pub(super) struct LastPass {
     pub number: u32,
+    /// See [`super::publication`].
+    pub is_repeatable: bool,
+    /// See [`super::publication::Publication::Postponed`].
+    pub is_postponed: bool,
+    pub revision_count: u32,
     /// The revisions so far that had a range of most nodes.
     pub substantial_count: u32,
-    /// The query's age at its end.
+    /// The query's age at the end of the last revision.
     pub time: Duration,
     pub node_count: usize,
-    /// It had no range of most nodes.
+    /// That had no range of most nodes.
     pub was_mostly_empty: bool,
     /// It covers only the newest range, although nodes have finished more.
     pub is_narrowed: bool,
@@ -90,6 +103,16 @@ pub(super) struct LastRevision {
     pub spread_end: Option<Duration>,
     /// From 0 to 1, and different for each query.
     pub spread_share: f64,
+}
+
+/// The age of the query at which a revision follows one of `last_time`, unless it is due at once. The delays grow
+/// geometrically, so that revisions are few however many nodes are late.
+pub(super) fn get_revision_time(last_time: Duration) -> Duration {
+    last_time + (last_time / 2).min(MAX_REVISION_DELAY)
+}
+
+pub(super) fn has_few_working_nodes(working_count: usize, node_count: usize) -> bool {
+    working_count <= node_count / NODES_PER_WORKING_NODE
 }
 
 impl LateNodes {
@@ -104,34 +127,40 @@ impl LateNodes {
     }
 
     /// The age of the query at which the next pass starts, as of `elapsed`. `None` while a pass would show nothing new.
-    ///
-    /// The delays grow geometrically, so that revisions are few however many nodes are late.
     pub fn plan_next_pass(
         self,
-        last: &mut LastRevision,
+        last: &mut LastPass,
         elapsed: Duration,
         count_waiting_queries: impl FnOnce() -> usize,
     ) -> Option<Duration> {
-        let is_immediate = (last.substantial_count < MAX_IMMEDIATE_REVISIONS
-            || (self.is_urgent && self.working_count == 0))
-            && self.working_count <= last.node_count / NODES_PER_WORKING_NODE;
-        let factor = match self.finished_health {
-            _ if !self.has_pending_node => 1.0,
+        let has_few_working = has_few_working_nodes(self.working_count, last.node_count);
+        let is_cheap = last.is_repeatable && last.number < MAX_IMMEDIATE_PASSES;
+        let is_needed = last.substantial_count < MAX_IMMEDIATE_REVISIONS
+            || (self.is_urgent && self.working_count == 0);
+        let time = match self.finished_health {
+            _ if !self.has_pending_node => last.time,
+            Some(_) if has_few_working && is_cheap => last.time,
+            Some(Health::Healthy | Health::Recovered) if has_few_working && is_needed => last.time,
+            Some(Health::Healthy | Health::Recovered) => get_revision_time(last.time),
+            _ if last.is_postponed => get_revision_time(last.time),
             _ if !self.has_progressed => return None,
-            Some(Health::Healthy | Health::Recovered) if is_immediate => 1.0,
-            Some(Health::Healthy | Health::Recovered) => 1.5,
-            _ if last.was_mostly_empty => 1.5,
-            _ => 4.0,
+            _ if last.was_mostly_empty => get_revision_time(last.time),
+            _ => (4 * last.time).min(last.time + MAX_REVISION_DELAY),
         };
-        let time = (last.time.mul_f64(factor)).min(last.time + MAX_REVISION_DELAY);
-        if !matches!(self.finished_health, Some(Health::Recovered | Health::Slow)) {
+        if elapsed < YOUNG_QUERY_AGE
+            || !matches!(self.finished_health, Some(Health::Recovered | Health::Slow))
+        {
             return Some(time);
         }
         // All queries that have waited for the node get its reply at about the same time, and their passes together
         // would delay new queries for seconds.
         let spread_end = last.spread_end.get_or_insert_with(|| {
             let other_count = count_waiting_queries().saturating_sub(1) as u32;
-            let spread = (elapsed / RECOVERY_SPREAD_DIVISOR).min(SPREAD_PER_QUERY * other_count);
+            let period = match last.is_repeatable && !self.has_new_matches {
+                true => SPREAD_PER_CHEAP_PASS,
+                false => SPREAD_PER_QUERY,
+            };
+            let spread = (elapsed / RECOVERY_SPREAD_DIVISOR).min(period * other_count);
             elapsed + spread.min(MAX_RECOVERY_SPREAD).mul_f64(last.spread_share)
         });
         Some(time.max(*spread_end))
@@ -139,11 +168,16 @@ impl LateNodes {
 
     /// The rule of a pass that starts when its query is `elapsed` old. A healthy node that was late must not wait for the
     /// later rounds of a slow one.
-    pub fn choose_rule(self, elapsed: Duration, revision_count: u32) -> CutRule {
+    pub fn choose_rule(self, last: &LastPass, elapsed: Duration) -> CutRule {
         let has_finished_node = (self.finished_health).is_some_and(|health| health < Health::Slow);
-        if has_finished_node && (elapsed < EARLY_REVISION_PERIOD || self.has_pending_slow_node) {
+        let is_young = last.is_repeatable && elapsed < YOUNG_QUERY_AGE;
+        if (is_young && self.finished_health.is_some())
+            || (has_finished_node
+                && (elapsed < EARLY_REVISION_PERIOD || self.has_pending_slow_node))
+        {
             CutRule::Prompt
-        } else if self.has_pending_node || (has_finished_node && revision_count < MAX_CUT_REVISIONS)
+        } else if self.has_pending_node
+            || (has_finished_node && last.revision_count < MAX_CUT_REVISIONS)
         {
             CutRule::Responsive { query_age: elapsed }
         } else {
@@ -166,7 +200,8 @@ impl CutRule {
             ROUND_TIMEOUT + round.queue_delay + round.straggler_delay
         };
         // Among many nodes, each pass would otherwise lack another healthy one, and no revision would have them all.
-        let is_kept = round.is_later_pass && !round.is_first && !node.was_sick;
+        let is_cut_cheap = node.was_late && (round.is_first || round.is_repeatable);
+        let is_kept = round.is_later_pass && !node.was_sick && !is_cut_cheap;
         let timeout = match is_kept {
             true => timeout.max(LATER_PASS_TIMEOUT),
             false => timeout,
@@ -235,8 +270,11 @@ mod tests {
         let (mut late_nodes, elapsed) = (LateNodes::default(), Duration::from_secs(12));
         late_nodes.add_node(Health::Slow, true, false);
         late_nodes.add_node(health, false, true);
-        let mut last = LastRevision {
+        let mut last = LastPass {
             number: 1,
+            is_repeatable: false,
+            is_postponed: false,
+            revision_count: 1,
             substantial_count: 1,
             time: Duration::from_secs(10),
             node_count: 100,
@@ -246,7 +284,7 @@ mod tests {
             spread_share,
         };
         let time = late_nodes.plan_next_pass(&mut last, elapsed, || 100);
-        (time, late_nodes.choose_rule(elapsed, 1))
+        (time, late_nodes.choose_rule(&last, elapsed))
     }
 
     #[test]

@@ -2,13 +2,14 @@
 
 use super::broad::{NextPass, WorkingNodes};
 use super::calls::Calls;
-use super::cut::{CutRule, LastRevision};
+use super::cut::{CutRule, LastPass};
 use super::health::Health;
 use super::manifest::build_refused_coverage;
 use super::output::ResultWriter;
 use super::pass::{Context, Pass};
 use super::plan::Stage;
 use super::planner::plan_query;
+use super::publication::Publication;
 use super::stages::run_stage;
 use crate::fanout::keep_sessions_alive;
 use crate::leaf::encode_task;
@@ -21,6 +22,7 @@ use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::{Count, Record, Stats, Status, Summary};
 use insitu_model::request::Request;
 use insitu_protocol::runtime::{run_until, run_with};
+use insitu_protocol::timeouts::YOUNG_QUERY_AGE;
 use insitu_protocol::{BASE_LEVEL, NodeIndex, ToClient, Urgency};
 use std::sync::Arc;
 use std::time::Duration;
@@ -74,15 +76,13 @@ async fn run_passes(context: &Context<'_>, calls: &mut Calls) {
     } else {
         CutRule::Complete
     };
-    let mut substantial_count = 0;
-    for revision in 1.. {
+    for pass_number in 1.. {
         calls.keeps_blocks = rule != CutRule::Complete;
+        calls.has_unkept_replies = false;
         let mut pass = Pass::new(context, calls, rule);
-        run_stage(&mut pass, &plan.stage).await;
-        while !pass.confirm_checks().await {
+        while !try_pass(&mut pass).await {
             drop(pass);
             pass = Pass::new(context, calls, rule);
-            run_stage(&mut pass, &plan.stage).await;
         }
         while pass.aggregate_memory.is_exhausted() {
             pass = repeat_pass(pass).await;
@@ -93,25 +93,37 @@ async fn run_passes(context: &Context<'_>, calls: &mut Calls) {
         }
         let is_narrowed = pass.manifest.is_narrowed();
         let mut pending_nodes = pass.manifest.list_pending_nodes();
-        let was_mostly_empty = pass.manifest.is_mostly_empty();
+        let losses = pass.manifest.list_losses().into_iter();
+        let stalled_losses = losses.filter(|loss| loss.reason == GapReason::Stalled);
+        let stalled_nodes = stalled_losses.map(|loss| loss.node).collect();
+        let is_repeatable = pass.is_repeatable();
         let has_full_page = matches!(plan.stage, Stage::MatchTraces { aggregate: None })
             && pass.summary.returned_count > 0
             && pass.get_remaining_count() == 0;
-        let summary = Record::Summary(Box::new(pass.into_summary(revision)));
-        context.send(ToClient::Records(vec![summary])).await;
-        if pending_nodes.is_empty() {
-            break;
+        let publication = pass.decide_publication();
+        if publication == Publication::Sent {
+            pass.record_revision();
+            let summary = Record::Summary(Box::new(pass.into_summary()));
+            context.send(ToClient::Records(vec![summary])).await;
+            if pending_nodes.is_empty() {
+                break;
+            }
+        } else {
+            drop(pass);
         }
         pending_nodes.retain(|&node| !is_narrowed || calls.nodes.is_pending(node));
-        calls.finish_pass(pending_nodes);
+        calls.finish_pass(pending_nodes, stalled_nodes);
         calls.skips_slow_previews = has_full_page && !is_narrowed;
-        substantial_count += u32::from(!was_mostly_empty);
-        let last = LastRevision {
-            number: revision,
-            substantial_count,
-            time: context.started.elapsed(),
+        let sent = &calls.sent_revision;
+        let last = LastPass {
+            number: pass_number,
+            is_repeatable,
+            is_postponed: publication == Publication::Postponed,
+            revision_count: sent.number,
+            substantial_count: sent.substantial_count,
+            time: sent.time,
             node_count: plan.scopes.len(),
-            was_mostly_empty,
+            was_mostly_empty: sent.was_mostly_empty,
             is_narrowed,
             spread_end: None,
             spread_share: context.session.query.id as f64 / u64::MAX as f64,
@@ -121,6 +133,16 @@ async fn run_passes(context: &Context<'_>, calls: &mut Calls) {
             rule = CutRule::Complete;
         }
     }
+}
+
+/// Returns false if `pass` is void or has restarted.
+async fn try_pass(pass: &mut Pass<'_>) -> bool {
+    let context = pass.context;
+    let run = async {
+        run_stage(pass, &context.plan.stage).await;
+        pass.confirm_checks().await
+    };
+    run_until(run, context.restart.notified()).await == Some(true)
 }
 
 /// Waits for the memory that the `exhausted` pass has lacked, and runs it again. A final pass first waits for its nodes,
@@ -169,6 +191,8 @@ async fn repeat_pass(exhausted: Pass<'_>) -> Pass<'_> {
     let mut pass = Pass::new(context, calls, rule);
     if result == Some(Ok(())) {
         pass.aggregate_memory = memory;
+        // A restart would give the memory up again.
+        pass.calls.has_unkept_replies = true;
         run_stage(&mut pass, &context.plan.stage).await;
     } else {
         for node in pass.manifest.list_live_nodes() {
@@ -183,11 +207,15 @@ async fn repeat_pass(exhausted: Pass<'_>) -> Pass<'_> {
 async fn wait_for_next_pass(
     context: &Context<'_>,
     calls: &mut Calls,
-    mut last: LastRevision,
+    mut last: LastPass,
 ) -> CutRule {
     let mut next_pass = NextPass::new(*context.early_revisions.lock(), last.time);
     while !context.is_due() {
         let elapsed = context.started.elapsed();
+        if calls.has_unkept_replies {
+            last.is_repeatable = false;
+            *context.kept_join.lock() = None;
+        }
         let late_nodes = calls.summarize_late_nodes();
         let (next_time, rule) = match last.is_narrowed {
             true => {
@@ -199,12 +227,17 @@ async fn wait_for_next_pass(
                 late_nodes.plan_next_pass(&mut last, elapsed, || {
                     context.session.sessions.count_waiting_queries()
                 }),
-                late_nodes.choose_rule(elapsed, last.number),
+                late_nodes.choose_rule(&last, elapsed),
             ),
         };
         if next_time.is_some_and(|time| time <= elapsed) {
             // The passes of a broad pattern would be urgent for seconds.
-            calls.urgency = (!last.is_narrowed).then(|| calls.nodes.get_urgency());
+            calls.urgency = (!last.is_narrowed).then(|| {
+                match elapsed < YOUNG_QUERY_AGE && !context.session.sessions.is_busy() {
+                    true => Urgency::Urgent,
+                    false => calls.nodes.get_urgency(),
+                }
+            });
             return rule;
         }
         if calls

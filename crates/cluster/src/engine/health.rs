@@ -46,6 +46,8 @@ pub(super) struct NodeWait {
     pub is_doubted: bool,
     /// It has been slow or has recovered in this query.
     pub was_sick: bool,
+    /// Some pass has left it pending.
+    pub was_late: bool,
     /// It has fallen silent more than once, as behind a slow link that no ping has measured yet.
     pub is_often_silent: bool,
 }
@@ -57,8 +59,8 @@ pub(super) struct NodeTable {
     slow_count: usize,
     /// With more slow nodes, none counts as slow.
     max_slow_count: usize,
-    /// For each revision, the nodes that it has left pending.
-    pending_by_revision: Vec<Vec<NodeIndex>>,
+    /// For each pass, the nodes that it has left pending.
+    pending_by_pass: Vec<Vec<NodeIndex>>,
     /// The time until half of the nodes had answered the first round.
     pub median_latency: Option<Duration>,
 }
@@ -75,7 +77,7 @@ struct NodeState {
     is_slow: bool,
     /// How often it has stopped being slow after a prompt reply.
     retry_count: u8,
-    /// Some revision has left it pending.
+    /// Some pass has left it pending.
     was_late: bool,
     /// How often it has stopped being responsive.
     silence_count: u32,
@@ -103,7 +105,7 @@ impl NodeTable {
         NodeTable {
             nodes: vec![NodeState::default(); node_count],
             slow_count: 0,
-            pending_by_revision: Vec::new(),
+            pending_by_pass: Vec::new(),
             median_latency: None,
             max_slow_count: match has_long_window {
                 true => 0,
@@ -152,11 +154,7 @@ impl NodeTable {
         };
         match std::mem::replace(&mut call.liveness, liveness) {
             Liveness::Responsive => call.silent_since = Instant::now(),
-            previous => {
-                let is_long = previous == Liveness::Stalled
-                    || call.silent_since.elapsed() >= RECOVERY_SILENCE;
-                state.has_recovered |= is_long;
-            }
+            _ => state.has_recovered |= call.silent_since.elapsed() >= RECOVERY_SILENCE,
         }
     }
 
@@ -236,11 +234,11 @@ impl NodeTable {
         }
     }
 
-    pub fn add_revision(&mut self, pending_nodes: Vec<NodeIndex>) {
+    pub fn add_pass(&mut self, pending_nodes: Vec<NodeIndex>) {
         for &node in &pending_nodes {
             self.nodes[node as usize].was_late = true;
         }
-        self.pending_by_revision.push(pending_nodes);
+        self.pending_by_pass.push(pending_nodes);
     }
 
     /// That of the next pass. A healthy node that misses a pass of the completion does not make the query urgent again.
@@ -248,7 +246,7 @@ impl NodeTable {
         let lacks_healthy_node = |nodes: &Vec<NodeIndex>| {
             (nodes.iter()).any(|&node| self.get_health(node) == Health::Healthy)
         };
-        match self.pending_by_revision.iter().all(lacks_healthy_node) {
+        match self.pending_by_pass.iter().all(lacks_healthy_node) {
             true => Urgency::Urgent,
             false => Urgency::Background,
         }
@@ -264,6 +262,7 @@ impl NodeTable {
             duration: oldest.map_or(Duration::ZERO, |call| call.due.elapsed()),
             has_frontier: calls.iter().any(|call| call.has_frontier),
             was_sick: state.is_slow || state.retry_count > 0 || state.has_recovered,
+            was_late: state.was_late,
             is_often_silent: state.silence_count > 1,
             is_doubted: state.is_retried() && calls.iter().any(|call| call.is_slow),
         }
@@ -288,6 +287,11 @@ impl NodeTable {
     /// Whether `node` is healthy, and has never been slow.
     pub fn is_undoubted(&self, node: NodeIndex) -> bool {
         self.get_health(node) == Health::Healthy && self.nodes[node as usize].retry_count == 0
+    }
+
+    /// See [`Health::Recovered`], which a worse health hides.
+    pub fn has_recovered(&self, node: NodeIndex) -> bool {
+        self.nodes[node as usize].has_recovered
     }
 
     /// Whether `node` has stalled, also if it was lost for that.
@@ -364,7 +368,7 @@ mod tests {
             (vec![7], Urgency::Background),
             (vec![1], Urgency::Background),
         ] {
-            nodes.add_revision(pending_nodes);
+            nodes.add_pass(pending_nodes);
             assert_eq!(nodes.get_urgency(), expected);
         }
     }

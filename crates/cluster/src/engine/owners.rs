@@ -51,6 +51,7 @@ impl Pass<'_> {
         let timer = RoundTimer::start(self.session, O::ROUND);
         let started = timer.started;
         let had_gaps = self.manifest.has_tuple_gaps();
+        self.calls.has_unkept_replies = true;
         let number = self.calls.take_call_number();
         let call_owner = |(index, operator): (usize, &O)| {
             let candidates = self.list_owner_candidates(placement, index);

@@ -3,10 +3,12 @@
 use super::broad::EarlyRevisions;
 use super::calls::Calls;
 use super::cut::CutRule;
+use super::kept_join::KeptJoin;
 use super::manifest::Manifest;
 use super::output::ResultWriter;
 use super::plan::{Decision, Plan};
 use super::prefetch::Prefetch;
+use super::publication::Publication;
 use crate::liveness::Contact;
 use crate::resources::aggregate_memory::AggregateMemory;
 use crate::resources::page_shares::PageShare;
@@ -54,9 +56,12 @@ pub(super) struct Context<'a> {
     first_page_divisor: OnceLock<usize>,
     /// The fingerprints of each fetch that a later pass may use again.
     pub fetched_sets: Mutex<Vec<Vec<u64>>>,
+    pub kept_join: Mutex<Option<KeptJoin>>,
     pub early_revisions: Mutex<EarlyRevisions>,
     /// See [`crate::fanout::keep_sessions_alive`].
     pub completion: Notify,
+    /// See [`Pass::restart`].
+    pub restart: Notify,
 }
 
 pub(super) struct Pass<'a> {
@@ -75,6 +80,10 @@ pub(super) struct Pass<'a> {
     pub prefetch: Prefetch,
     /// See [`super::checks`].
     pub is_void: bool,
+    /// `None` until the pass has records.
+    pub publication: Option<Publication>,
+    /// The nodes that have left the manifest because they had not answered.
+    pub cut_nodes: Vec<NodeIndex>,
     /// See [`insitu_join::CopyEvidence`].
     pub copy_free_nodes: Vec<NodeIndex>,
     pub logs_with_copies: Vec<(NodeIndex, u32)>,
@@ -129,8 +138,10 @@ impl<'a> Context<'a> {
             last_progress: Mutex::new(started),
             first_page_divisor: OnceLock::new(),
             fetched_sets: Mutex::default(),
+            kept_join: Mutex::default(),
             early_revisions: Mutex::default(),
             completion: Notify::new(),
+            restart: Notify::new(),
         }
     }
 
@@ -228,6 +239,8 @@ impl<'a> Pass<'a> {
             has_first_round: false,
             prefetch: Prefetch::default(),
             is_void: false,
+            publication: None,
+            cut_nodes: Vec::new(),
             copy_free_nodes: Vec::new(),
             logs_with_copies: Vec::new(),
             held_links: None,
@@ -361,13 +374,16 @@ impl<'a> Pass<'a> {
 
     /// Like [`Pass::emit`], but the client gets all of `records` or none.
     pub async fn emit_page(&mut self, records: Vec<Record>) {
-        if records.is_empty() || !self.confirm_checks().await {
+        if records.is_empty() {
             return;
         }
         self.announce_losses().await;
         let is_context = |record: &&Record| matches!(record, Record::Line(line) if line.is_context);
         self.summary.returned_count +=
             records.iter().filter(|record| !is_context(record)).count() as u64;
+        if !self.may_emit().await {
+            return;
+        }
         let mut send = std::pin::pin!(self.context.send(ToClient::Records(records)));
         // A call advances only while its updates are received.
         loop {
@@ -383,7 +399,7 @@ impl<'a> Pass<'a> {
     pub async fn emit_timelines(&mut self, page: TimelinePage, frames: Vec<Frame>) {
         self.announce_losses().await;
         self.summary.returned_count += page.max_count.min(page.winners.len() as u64);
-        if !self.confirm_checks().await {
+        if !self.may_emit().await {
             return;
         }
         let may_repeat = self.calls.keeps_blocks;
@@ -415,7 +431,7 @@ impl<'a> Pass<'a> {
         }
     }
 
-    pub fn into_summary(mut self, revision: u32) -> Summary {
+    pub fn into_summary(mut self) -> Summary {
         self.report_lost_owners();
         if let Some(reason) = self.manifest.find_cut() {
             self.truncate_for(reason);
@@ -447,7 +463,7 @@ impl<'a> Pass<'a> {
             log_read_causes: self.calls.usage.log_read_causes.clone(),
         });
         let mut summary = Summary {
-            revision,
+            revision: self.calls.sent_revision.number,
             is_final: self.manifest.list_pending_nodes().is_empty(),
             status,
             reason: draft.truncation,

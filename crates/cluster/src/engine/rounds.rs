@@ -72,7 +72,9 @@ impl Pass<'_> {
         if self.aggregate_memory.is_exhausted() {
             return Reply::default();
         }
+        self.calls.has_new_matches = false;
         for node in unanswered {
+            self.cut_nodes.push(node);
             self.manifest.remove_node(node, self.get_gap_reason(node));
         }
         self.check_shared_files(&request.file_reports.into_inner())
@@ -228,6 +230,7 @@ impl Pass<'_> {
     /// Removes a node that has not answered from the rest of the pass, so that timeouts do not add up.
     pub fn remove_node(&mut self, node: NodeIndex) {
         self.calls.nodes.clear_progress(node);
+        self.cut_nodes.push(node);
         self.manifest.remove_node(node, self.get_gap_reason(node));
     }
 

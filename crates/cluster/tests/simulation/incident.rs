@@ -32,8 +32,9 @@ const LOSSY_NODES: [usize; 2] = [93, 94];
 const UNINDEXED_NODE: usize = 95;
 /// A healthy payment host whose index is sometimes behind, so that it says that it is slow.
 const LAGGING_NODE: usize = 51;
-/// One host in this many loses much time to the hypervisor.
+/// One host in this many loses much time to the hypervisor, or this many hosts of a smaller fleet.
 const NODES_PER_CONTENDED_NODE: usize = 40;
+const MIN_CONTENDED_NODES: usize = 12;
 const INDEXING_DURATION: Duration = Duration::from_secs(25);
 const PAUSE_DURATION: Duration = Duration::from_secs(20);
 const QUERY_PERIOD: Duration = Duration::from_millis(500);
@@ -93,7 +94,10 @@ fn generate_incident_events(rng: &mut StdRng, node_count: usize) -> Vec<Vec<Even
 }
 
 async fn inject_faults(fleet: &Fleet, seed: u64) {
-    let contended_nodes = (11..fleet.nodes.len()).step_by(NODES_PER_CONTENDED_NODE);
+    let step = NODES_PER_CONTENDED_NODE.min(fleet.nodes.len() / MIN_CONTENDED_NODES);
+    let contended_nodes = (11..fleet.nodes.len())
+        .step_by(step)
+        .filter(|&node| !is_sick(node));
     let steal_time = join_all(contended_nodes.map(async |node| {
         let mut rng = StdRng::seed_from_u64(seed << 32 | node as u64);
         loop {
@@ -192,7 +196,10 @@ async fn read_result(mut response: Response, check_revision: impl Fn(&Answer)) -
         };
         check_revision(&answer);
         let nodes = list_incomplete_nodes(&answer);
-        useful_time = useful_time.or(nodes.iter().all(|&it| is_sick(it)).then_some(answer.elapsed));
+        useful_time = useful_time.or(nodes
+            .iter()
+            .all(|&it| is_sick(it))
+            .then_some(answer.elapsed));
         if answer.summary.is_final {
             let is_whole = answer.summary.status != Status::Truncated
                 && nodes.iter().all(|node| PAUSED_NODES.contains(node));
@@ -245,11 +252,13 @@ fn list_percentiles(times: impl Iterator<Item = Option<Duration>>) -> [f64; 4] {
     [50, 90, 95, 99].map(|percent| times[(times.len() * percent).div_ceil(100) - 1])
 }
 
+/// `INSITU_SIMULATION_NODES` sets the size of the fleet, from 96 on.
 #[test]
 #[ignore = "prints the table of journal/design/cheap-later-passes.md"]
 fn print_large_incident() {
+    let node_count = std::env::var("INSITU_SIMULATION_NODES").map_or(500, |it| it.parse().unwrap());
     std::thread::scope(|scope| {
-        for (seed, node_count) in [(1, 500), (2, 500), (3, 500), (4, 1_000)] {
+        for seed in 1..=3 {
             scope.spawn(move || {
                 let it = simulate(measure_incident(seed, node_count, 200));
                 let results = it.results.iter();

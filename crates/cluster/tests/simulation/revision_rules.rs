@@ -102,14 +102,22 @@ fn node_that_misses_the_filter_is_a_gap_of_the_join() {
 fn node_that_misses_the_count_gives_no_lines() {
     simulate(async {
         let fleet = start_fleet(&[&[("a", 0, 7)], &[("b", 0, 9)]]).await;
-        let revisions = run_with_pauses(
-            &fleet,
-            &build_pattern_request(ABSENCE, None),
-            &[(2, 0, ROUND_MS * 3 / 2)],
-        )
-        .await;
+        let mut request = build_pattern_request(ABSENCE, None);
+        // A pass with owners does not start again for the late node.
+        request.options.plan.owner_count = Some(2);
+        let revisions = run_with_pauses(&fleet, &request, &[(2, 0, ROUND_MS * 3 / 2)]).await;
         let trace = revisions[0].list_traces()[0];
         assert_eq!((trace.events.len(), trace.is_whole), (1, false));
+    });
+}
+
+#[test]
+fn count_that_arrives_during_the_fetch_is_joined_before_the_first_revision() {
+    simulate(async {
+        let fleet = start_fleet(&[&[("a", 0, 7), ("a", 1, 7)], &[("b", 0, 9)]]).await;
+        let request = build_pattern_request(ABSENCE, None);
+        let revisions = run_with_pauses(&fleet, &request, &[(2, 0, ROUND_MS * 3 / 2)]).await;
+        assert_eq!(list_matches(&revisions[0]), [(format_trace_id(1), Certain)]);
     });
 }
 

@@ -8,9 +8,7 @@ use crate::engine::plan::{Decision, Shuffle};
 use crate::engine::planner::plan_shuffle;
 use crate::engine::presence::{PresenceCase, choose_prefix_bits, choose_presence_steps};
 use crate::leaf::{ENCODED_TUPLE_BYTES, Presence};
-use crate::operators::join_partition::{
-    Join, JoinPartition, MAX_TIED_WINNERS, get_join_memory, join_batches,
-};
+use crate::operators::join_partition::{Join, JoinPartition, MAX_TIED_WINNERS, get_join_memory};
 use crate::operators::read_partition::{ReadPartition, SelectedTuples};
 use crate::operators::read_tuples::ReadTuples;
 use crate::operators::select_tuples::NodeTuples;
@@ -365,7 +363,7 @@ async fn join_on_coordinator(
     selections.retain_counted(&pass.manifest);
     batches.extend(selections.batches.iter().cloned());
     let timer = RoundTimer::start(pass.session, Round::Join);
-    let join = join_batches(pass.session, build_join(pass, selections, bounds), batches);
+    let join = pass.join_once(build_join(pass, selections, bounds), batches);
     // The client interrupts an export without progress. A join waits for nothing, and its work for each trace has a limit.
     let report_progress = async {
         loop {
