@@ -94,12 +94,11 @@ impl Pass<'_> {
             && !self.manifest.has_unfinished_node()
     }
 
-    /// Whether a fetch round should start the pass again, since a node that is not slow has answered after its cut. The
+    /// Whether a fetch round should start the pass again, since a node that was never slow has answered after its cut. The
     /// round's calls stay open, and that node gets its requests now instead of after them.
     pub fn should_restart(&self) -> bool {
         let nodes = &self.calls.nodes;
-        let cut_nodes =
-            (self.cut_nodes.iter().copied()).filter(|&node| nodes.get_health(node) < Health::Slow);
+        let cut_nodes = (self.cut_nodes.iter().copied()).filter(|&node| nodes.is_undoubted(node));
         let is_finished = |node| nodes.has_progressed(node) && !nodes.is_pending(node);
         let working_count = (cut_nodes.clone()).filter(|&node| nodes.is_pending(node));
         self.publication.is_none()
