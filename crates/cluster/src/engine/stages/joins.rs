@@ -8,7 +8,9 @@ use crate::engine::plan::{Decision, Shuffle};
 use crate::engine::planner::plan_shuffle;
 use crate::engine::presence::{PresenceCase, choose_prefix_bits, choose_presence_steps};
 use crate::leaf::{ENCODED_TUPLE_BYTES, Presence};
-use crate::operators::join_partition::{Join, JoinPartition, MAX_TIED_WINNERS, get_join_memory};
+use crate::operators::join_partition::{
+    Join, JoinPartition, MAX_TIED_WINNERS, get_join_memory, join_batches,
+};
 use crate::operators::read_partition::{ReadPartition, SelectedTuples};
 use crate::operators::read_tuples::ReadTuples;
 use crate::operators::select_tuples::NodeTuples;
