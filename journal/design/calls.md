@@ -43,9 +43,28 @@ of which 1.2 s linked all IDs before the sample.
 | HotROD with Jaeger 1.31, 40 requests. Its logs have no parent IDs | 479 of the 480 calls between services that log are edges. One `route` call, in the millisecond in which `driver` ended, is nested in `driver`. Durations of traces and of `driver` are within 1.1 ms. `span_duration>200ms` counts 25, as Jaeger does |
 | train-ticket's `spans.csv`, 258 traces without parent IDs | 2,285 of 2,307 inferred calls name the tracer's nearest caller that logs. Over 46 pairs of services, `>` finds 1,499 of 1,536 true matches and one false one, all `possible`. No certain absence denies a true call. 820 of 2,660 spans have no known duration, and the others have a median 87% of the tracer's |
 
-The 37 missed matches are the price of one tree. Counting every nesting that the clocks allow would make nearly every pair of services a possible match.
+## Calls that the tree does not show
+
+The 37 missed matches were a wrong `complete` answer. Each row is a rule for "may be the parent", tried on the exported timelines for all pairs of different services. Each cell has the real matches found, and the other matches.
+
+| Rule | train-ticket, of 1,536 | Online Boutique, of 1,200 |
+| --- | --- | --- |
+| The tree's parent | 1,499; 19 | 1,200; 0 |
+| Any ancestor in the tree | 1,499; 1,028 | 1,200; 32 |
+| It contains the callee in time | 1,504; 1,048 | 1,200; 32 |
+| The same within 500 ms of skew | 1,534; 12,008 | 1,200; 2,144 |
+| It starts first | 1,535; 6,577 | 1,200; 2,665 |
+| It does not lie strictly within the callee | 1,536; 10,538 | 1,200; 3,839 |
+| Any span that logged IDs do not rule out (chosen) | 1,536; 12,384 | 1,200; 4,868 |
+
+**Wrong guess.** The known issue blamed calls that overlap, and "any ancestor" was the planned fix. It finds none of the 37: 32 of them lie outside their caller's logged events.
+The sixth rule finds all, but fails for a producer that logs `enqueued` while its consumer already runs, and saves only 15 to 21%. The chosen one is the rule that negations already had, so a pattern and its negation now agree.
+
+It makes `>` nearly useless on logs without parent IDs, where the tree is right 98% of the time. So the tree's answer stays available as `~>`. An operator needed no request field, flag or API parameter.
+`graph` remains the sum of the trees, since every pair of services would be an edge. `inferred_count` marks its guesses, and a notice counts the spans without a logged parent.
+Two tests of `span_duration` rested on inferred nesting too: a short inferred parent ruled out an unknown duration, and an inferred child could move a span's start. Both are now `possible`.
 
 ## Tests
 
-The oracle has no stitcher. It derives a lower and an upper bound from the logged IDs alone, and the answer must lie between them. The end-to-end test
+The oracle has no stitcher. It derives a lower and an upper bound from the logged IDs alone, and the answer must lie between them. Both bounds have each call that the IDs leave open. The end-to-end test
 closes that gap: it compares matches, durations and edges with the exported timelines.

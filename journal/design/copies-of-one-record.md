@@ -23,7 +23,7 @@ logs that have a pair without evidence. A list of traces would be finer still, b
 **`then` had the same fault.** An error that matches both steps of `{timeout} then {level:error}` precedes its own copy by 1 ms. Events with several steps of one sequence are now treated as one more
 repeated step. They are compared only if the node reads its tuples anyway, so a broad `then` makes no further scan.
 
-**Cost.** A node whose logs are all instances of one name, or all have `has_copies = false`, now skips the sort of its tuples. Other nodes read more events in the count round, since more of them are within 500 ms than had equal times.
+**Cost.** A node with one stream, or whose logs all have `has_copies = false`, skips the sort of its tuples. Other nodes read more events in the count round, since more of them are within 500 ms than had equal times.
 
 On 8 generated nodes, and on the real logs of OpenStack, Online Boutique, Train Ticket and a stack of ordinary services, `{*} times 2`, `{level>=warn} times 2` and `{*} then {*}` have the same certain and possible counts as before.
 So has the flagship on the generated nodes. In the owner's benchmark, the first version of this test and that for undecided events added about 2% to the instructions of the flagship's pattern. Both now start with one cheap pass, which leaves under 0.5%.
@@ -32,6 +32,10 @@ So has the flagship on the generated nodes. In the owner's benchmark, the first 
 
 - Testing only the events of the match that was found seemed a cheap shortcut. Which match is found depends on the order of the events, so an owner and the client could disagree.
 - The first oracle marked runs of rotations instead of logs, and rejected a right answer in a log whose rotations overlap.
+
+**Numbered files.** `handler1.log` and `handler2.log` with one record passed for two instances, a false `certain` match. Numbers in paths are now evidence only for events whose timestamps do not overlap. The keys decide that,
+so instances cost a sort and no read of events. Dropping the rule altogether would also cover numbered handlers that each read the clock, but would doubt every retry that moves between two instances of a host within 500 ms
+and logs no attempt, process or span. That case stays a known issue. The oracle had let any copy be `certain`, since copies lowered only its lower bound. It now rejects a certain `times` that needs equal records of two logs.
 
 **Left as it was.** A node of release 0.3.0 still applies its own rule to its files.
 

@@ -139,6 +139,9 @@ pub(crate) enum Outcome {
     /// The span tree has not been read.
     UnknownSpans,
     InferredNesting,
+    /// The timeline does not show the call, and no logged parent ID rules it out.
+    UnknownParent,
+    InferredSpanStart,
     UncoveredCall,
     UnknownSpanDuration,
     UncoveredSpan,
@@ -189,6 +192,8 @@ impl Outcome {
             Outcome::UncertainDuration => "the duration depends on the clocks of two nodes".into(),
             Outcome::UnknownSpans => "the trace has too many events to test its spans".into(),
             Outcome::InferredNesting => "no logged parent ID proves the call, which is inferred from timestamps".into(),
+            Outcome::UnknownParent => "timestamps do not suggest the call, but only a logged parent ID (`fields.parent_span_id`) rules it out; `~>` leaves such matches out".into(),
+            Outcome::InferredSpanStart => "the span's duration depends on a call that is inferred from timestamps".into(),
             Outcome::UncoveredCall => "a missing or deleted log may have a span between the two; `>>` needs no such log".into(),
             Outcome::UnknownSpanDuration => "the span has one event, which states no duration".into(),
             Outcome::UncoveredSpan => "a missing or deleted log may change the span's duration".into(),
@@ -490,11 +495,19 @@ impl<'a> Evaluator<'a> {
             let spans = self.spans.as_ref().map(|tree| SpanTests {
                 tree,
                 is_negated: self.context.pattern.steps[sequence.groups[0].step].is_negated,
+                allows_any_parent: false,
                 is_covered: !self.context.has_gaps && !self.overlaps_deleted_time(events),
                 is_settled,
             });
             let (search, witness) = (&mut self.general_search, &mut self.witness);
-            return search.find_match(sequence, events, (clocks, max_skew), spans, witness);
+            let mut find_match =
+                |spans| search.find_match(sequence, events, (clocks, max_skew), spans, witness);
+            // A call that the timeline shows comes first, so that the match has its events and its reason.
+            return find_match(spans).or_else(|| {
+                let mut spans = spans.filter(SpanTests::has_unknown_parents)?;
+                spans.allows_any_parent = true;
+                find_match(Some(spans)).map(|it| Outcome::UnknownParent.choose_weaker(it))
+            });
         }
         let start = self.witness.len();
         let outcome = match events.len() <= small_search::MAX_EVENTS {

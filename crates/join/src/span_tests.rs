@@ -10,6 +10,9 @@ pub(crate) struct SpanTests<'a> {
     pub tree: &'a TraceSpans,
     /// The tests decide an absence, so whatever only nesting by time or an unknown duration rules out is possible.
     pub is_negated: bool,
+    /// Each call that the logged parent IDs leave open is possible, unless it [follows the timeline](Call::follows_timeline).
+    /// Timestamps rule out none, since a caller may log before, during or after a call.
+    pub allows_any_parent: bool,
     /// The tree has all events that the trace has logged so far.
     pub is_covered: bool,
     /// The trace is too old to log more.
@@ -22,6 +25,10 @@ impl SpanTests<'_> {
         (index, &self.tree.spans[index as usize])
     }
 
+    pub fn has_unknown_parents(&self) -> bool {
+        self.tree.count_unknown_parents() > 0
+    }
+
     pub fn is_same_span(&self, event: u32, other: u32) -> bool {
         self.get_span(event).0 == self.get_span(other).0
     }
@@ -29,22 +36,23 @@ impl SpanTests<'_> {
     /// Whether the span of `callee` would have another `call` to some span, if its nesting by time were wrong.
     fn may_be_moved(&self, call: Call, callee: u32) -> bool {
         let (index, span) = self.get_span(callee);
-        self.is_negated && (call == Call::Ancestor || span.logged_root == index)
+        (self.is_negated || self.allows_any_parent && !call.follows_timeline)
+            && (!call.is_direct || span.logged_root == index)
     }
 
     pub fn test_call(&self, call: Call, caller: u32, callee: u32) -> Option<Outcome> {
         let ((caller_index, caller_span), (callee_index, callee_span)) =
             (self.get_span(caller), self.get_span(callee));
-        let is_shown = match call {
-            Call::Parent => callee_span.parent == Some(caller_index),
-            Call::Ancestor => (caller_index + 1..caller_span.subtree_end).contains(&callee_index),
+        let is_shown = match call.is_direct {
+            true => callee_span.parent == Some(caller_index),
+            false => (caller_index + 1..caller_span.subtree_end).contains(&callee_index),
         };
         if caller_span.logged_root != callee_span.logged_root {
             let is_possible = is_shown || self.may_be_moved(call, callee);
             return is_possible.then_some(Outcome::InferredNesting);
         }
         // A missing callee that logs its caller's span ID would be between the two.
-        is_shown.then_some(match call == Call::Parent && !self.is_covered {
+        is_shown.then_some(match call.is_direct && !self.is_covered {
             true => Outcome::UncoveredCall,
             false => Outcome::Certain,
         })
@@ -59,7 +67,7 @@ impl SpanTests<'_> {
             let mut ancestor = self.get_span(callee).1.parent;
             while let Some(index) = ancestor.filter(|index| !is_caller[*index as usize]) {
                 is_caller[index as usize] = true;
-                ancestor = (spans[index as usize].parent).filter(|_| call == Call::Ancestor);
+                ancestor = (spans[index as usize].parent).filter(|_| !call.is_direct);
             }
         }
         let movable = callees.iter().filter(|it| self.may_be_moved(call, **it));
@@ -79,6 +87,9 @@ impl SpanTests<'_> {
                 range.min > range.max || !self.is_negated && self.is_shorter_than(span, range);
             return (!is_ruled_out).then_some(Outcome::UnknownSpanDuration);
         };
+        if range.contains(duration) != range.contains(duration - span.inferred_lead) {
+            return Some(Outcome::InferredSpanStart);
+        }
         let has_upper_bound = range.max < DurationRange::ALL.max;
         let depends_on_other_events = has_upper_bound || span.extent.1 - span.extent.0 < range.min;
         range.contains(duration).then_some(match () {
@@ -88,14 +99,16 @@ impl SpanTests<'_> {
         })
     }
 
-    /// Whether the parent of `span` has events on both sides of it, and is too short for `range`.
+    /// Whether the logged parent of `span` has events on both sides of it, and is too short for `range`.
     fn is_shorter_than(&self, span: &OutlineSpan, range: DurationRange) -> bool {
-        span.parent.is_some_and(|parent| {
-            let parent = &self.tree.spans[parent as usize];
-            let (start, end) = (parent.extent.0, parent.extent.1 + parent.resolution - 1);
-            parent.duration.is_some()
-                && (start..=end).contains(&span.extent.0)
-                && end - start < range.min
-        })
+        span.parent
+            .filter(|_| !span.is_inferred)
+            .is_some_and(|parent| {
+                let parent = &self.tree.spans[parent as usize];
+                let (start, end) = (parent.extent.0, parent.extent.1 + parent.resolution - 1);
+                parent.duration.is_some()
+                    && (start..=end).contains(&span.extent.0)
+                    && end - start < range.min
+            })
     }
 }

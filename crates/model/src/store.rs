@@ -279,7 +279,7 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
 
     /// By [log ID](get_log_id): two logs may hold the same record only if both have a class, and the classes differ.
     /// Empty if any two may.
-    fn list_copy_classes(&self) -> Vec<Option<u64>> {
+    fn list_copy_classes(&self) -> Vec<Option<CopyClass>> {
         Vec::new()
     }
 
@@ -346,6 +346,16 @@ pub struct SnapshotFile {
     pub window: Window,
     /// Some call has matched one of its events.
     pub has_matches: bool,
+}
+
+/// See [`Snapshot::list_copy_classes`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CopyClass {
+    /// Equal for the files of one stream.
+    pub stream_index: u32,
+    /// Equal for paths that differ only in numbers. Those are of a program's instances or of a logger's handlers, so only
+    /// their events with one timestamp may be copies.
+    pub name_hash: u64,
 }
 
 /// What a rename can change of one generation of a [`Snapshot`].

@@ -187,11 +187,11 @@ pub struct Group {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Call {
-    /// `>`
-    Parent,
-    /// `>>`
-    Ancestor,
+pub struct Call {
+    /// `>`, and not `>>`.
+    pub is_direct: bool,
+    /// With a leading `~`, the only inferred calls that match are those that the timeline shows.
+    pub follows_timeline: bool,
 }
 
 /// Includes both bounds.

@@ -23,6 +23,7 @@ const OPERATORS = [
   ["after ", "the steps take at least: after 1s"],
   ["> {", "calls"],
   [">> {", "calls, also indirectly"],
+  ["~> {", "calls, as the timeline shows it"],
   ["span_duration>", "its span takes longer: span_duration>1s"],
   ["and {", "another step, in any order"],
   ["and not {", "a step that never occurs"],

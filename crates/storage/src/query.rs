@@ -25,9 +25,9 @@ use insitu_model::late_lines::LateLines;
 use insitu_model::links::{FoundEvent, IdPresence, LinkSnapshot, Pair, QueryFields};
 use insitu_model::record::{EventId, Line, LineKey};
 use insitu_model::store::{
-    EmptyFiles, Extent, FileIdentity, FoundLines, GenerationBound, LinePage, LineSearch, NamedFile,
-    ParsedEvent, SharedFile, Snapshot, SnapshotBounds, SnapshotFile, SnapshotReport, StepCounts,
-    StepScan, Tuple, TupleRun,
+    CopyClass, EmptyFiles, Extent, FileIdentity, FoundLines, GenerationBound, LinePage, LineSearch,
+    NamedFile, ParsedEvent, SharedFile, Snapshot, SnapshotBounds, SnapshotFile, SnapshotReport,
+    StepCounts, StepScan, Tuple, TupleRun,
 };
 use insitu_query::Micros;
 use insitu_query::filter::Filter;
@@ -238,7 +238,7 @@ impl Snapshot for NodeSnapshot {
         )
     }
 
-    fn list_copy_classes(&self) -> Vec<Option<u64>> {
+    fn list_copy_classes(&self) -> Vec<Option<CopyClass>> {
         let streams = (self.files).chunk_by(|left, right| left.stream_index == right.stream_index);
         let list_classes = |files: &[LogFile]| {
             std::iter::repeat_n(

@@ -105,7 +105,7 @@ impl BuildQuery for SearchArguments {
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct TracesArguments {
-    /// Filters in braces joined by times, span_duration, >, >>, then, within, after, and, and not, or, as in '{retrying} then {level:error}'
+    /// Filters in braces joined by times, span_duration, >, >>, ~>, ~>>, then, within, after, and, and not, or, as in '{retrying} then {level:error}'
     #[arg(value_name = "PATTERN", required = true)]
     pub query: Vec<String>,
     /// Count all matching traces by this field of their latest matching event, or else of their first event that has it.

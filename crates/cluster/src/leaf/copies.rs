@@ -5,7 +5,7 @@ use super::selection::Selection;
 use insitu_join::{ReusableSteps, get_copy_window, split_overlapping};
 use insitu_model::facts::FactSpec;
 use insitu_model::links::FoundEvent;
-use insitu_model::store::get_log_id;
+use insitu_model::store::{CopyClass, get_log_id};
 use insitu_query::ids::Id;
 use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
@@ -32,6 +32,8 @@ struct Tie<'a> {
 
 struct ComparedEvent {
     log: u32,
+    /// The interval that its timestamp stands for.
+    interval: Window,
     copy_window: Window,
     summary: RecordSummary,
 }
@@ -41,7 +43,7 @@ struct CopySearch<'a> {
     selection: &'a Selection,
     reusable_steps: Vec<ReusableSteps>,
     /// See [`insitu_model::store::Snapshot::list_copy_classes`].
-    classes: Vec<Option<u64>>,
+    classes: Vec<Option<CopyClass>>,
 }
 
 impl Leaf {
@@ -58,8 +60,9 @@ impl Leaf {
             reusable_steps,
             classes: self.get_snapshot().list_copy_classes(),
         };
-        let classes = BTreeSet::from_iter(search.classes.iter().flatten());
-        if classes.len() < 2 && !search.classes.is_empty() {
+        let mut classes = search.classes.iter().flatten();
+        let first_class = classes.next();
+        if classes.all(|class| Some(class) == first_class) && !search.classes.is_empty() {
             return Some(Vec::new());
         }
         let keys = search.list_event_keys()?;
@@ -74,8 +77,28 @@ impl CopySearch<'_> {
         (self.reusable_steps.iter()).any(|reusable| reusable.selects(steps))
     }
 
-    fn get_class(&self, log: u32) -> Option<u64> {
-        (self.classes.get(log as usize)).map_or(Some(log.into()), |class| *class)
+    fn get_class(&self, log: u32) -> Option<CopyClass> {
+        let own_class = CopyClass {
+            stream_index: log,
+            name_hash: log.into(),
+        };
+        (self.classes.get(log as usize)).map_or(Some(own_class), |class| *class)
+    }
+
+    /// For events of `logs` whose copy windows overlap.
+    fn may_share_record(&self, logs: [u32; 2], may_be_simultaneous: bool) -> bool {
+        let [left, right] = logs.map(|log| self.get_class(log));
+        left.zip(right).is_some_and(|(left, right)| {
+            left != right && (may_be_simultaneous || left.name_hash != right.name_hash)
+        })
+    }
+
+    /// `keys` are sorted by time.
+    fn may_have_copies(&self, keys: &[EventKey]) -> bool {
+        let max_resolution = keys.iter().map(|key| key.2.as_micros()).max();
+        keys.array_windows().any(|[left, right]| {
+            self.may_share_record([left.3, right.3], Some(right.1 - left.1) < max_resolution)
+        })
     }
 
     fn has_several_classes(&self, keys: &[EventKey]) -> bool {
@@ -118,7 +141,7 @@ impl CopySearch<'_> {
 
     fn list_ties<'k>(&self, keys: &'k [EventKey]) -> Vec<Tie<'k>> {
         split_overlapping(keys, |&(id, time, resolution, _)| (id, time, resolution))
-            .filter(|keys| self.has_several_classes(keys))
+            .filter(|keys| self.may_have_copies(keys))
             .map(|keys| Tie {
                 id: keys[0].0,
                 window: Window::at(keys[0].1).unite(Window::at(keys[keys.len() - 1].1)),
@@ -133,6 +156,7 @@ impl CopySearch<'_> {
         let log = get_log_id(line.stream);
         (self.is_reusable(line.steps) && self.get_class(log).is_some()).then(|| ComparedEvent {
             log,
+            interval: Window::at(event.time).widen(0, line.resolution.as_micros() - 1),
             copy_window: get_copy_window(event.time, line.resolution),
             summary: match event.parsed {
                 Some(parsed) => RecordSummary::from_event(parsed.event),
@@ -150,7 +174,8 @@ impl CopySearch<'_> {
     ) {
         for event in events {
             for other in others {
-                if self.get_class(event.log) != self.get_class(other.log)
+                let may_be_simultaneous = event.interval.overlaps(other.interval);
+                if self.may_share_record([event.log, other.log], may_be_simultaneous)
                     && event.copy_window.overlaps(other.copy_window)
                     && event.summary.may_be_copy_of(&other.summary)
                 {
@@ -198,7 +223,7 @@ impl CopySearch<'_> {
         let mut logs = BTreeSet::new();
         keys.sort_unstable_by_key(|key| (key.1, key.0));
         let is_mixed = |run: &&[EventKey]| {
-            run.iter().any(|key| key.0.rank != run[0].0.rank) && self.has_several_classes(run)
+            run.iter().any(|key| key.0.rank != run[0].0.rank) && self.may_have_copies(run)
         };
         let runs = split_overlapping(&keys, |&(_, time, resolution, _)| ((), time, resolution));
         let mixed_keys = Vec::from_iter(runs.filter(is_mixed).flatten());

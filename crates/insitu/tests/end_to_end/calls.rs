@@ -1,6 +1,6 @@
 //! Span operators, durations and the service graph, against the exported timelines and against a tracer's own spans.
 
-use crate::causes::run_command;
+use crate::causes::{run_command, write_log};
 use crate::first_errors::{SERVICES, write_random_requests};
 use crate::support::{find_sample, share_machine, start_cluster};
 use insitu_testkit::Client;
@@ -84,7 +84,7 @@ fn calls_and_durations_equal_those_of_the_timelines() {
     for flag in ["--plan-owner-count=1", "--plan-owner-count=3"] {
         assert_eq!(read_graph(client, &[flag]), count_edges(&traces), "{flag}");
         for [caller, callee] in [[SERVICES[0], SERVICES[1]], [SERVICES[2], SERVICES[3]]] {
-            let pattern = format!("{{service:{caller}}} > {{service:{callee} level:error}}");
+            let pattern = format!("{{service:{caller}}} ~> {{service:{callee} level:error}}");
             let is_match = |span: &Span| {
                 (span.has_error && span.record["service"] == callee)
                     && span.parent.is_some_and(|it| it["service"] == caller)
@@ -99,6 +99,13 @@ fn calls_and_durations_equal_those_of_the_timelines() {
                 assert_eq!(trace["match"] == "certain", is_certain, "{trace}");
             }
             assert_eq!(read_graph(client, &[&pattern, flag]), count_edges(&matches));
+
+            // `>` adds only possible matches.
+            let all_matches = export_traces(client, &pattern.replace("~>", ">"), &[flag]);
+            let (shown, added): (Vec<_>, Vec<_>) =
+                all_matches.iter().partition(|it| matches.contains(it));
+            assert_eq!(list_trace_ids(shown), list_trace_ids(&matches));
+            assert!(added.iter().all(|it| it["match"] == "possible"));
         }
     }
 
@@ -127,6 +134,45 @@ fn calls_and_durations_equal_those_of_the_timelines() {
     let expected = traces.iter().rev().take(7);
     assert_eq!(list_trace_ids(&oldest), list_trace_ids(expected));
     assert_eq!(summary["count"]["total"], 400);
+}
+
+#[test]
+fn call_without_parent_ids_is_possible_wherever_the_timeline_nests_it() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    // Checkout calls inventory and payment concurrently, and the mailer after its last event.
+    let services = "checkout inventory payment fraud payment inventory checkout mailer";
+    let events = (0..).zip(services.split(' ')).map(|(second, service)| {
+        let trace_id = "4bf92f3577b34da6a3ce929d0e0e4736";
+        let event = json!({"service": service, "msg": "step", "trace_id": trace_id});
+        (second, event)
+    });
+    write_log(logs.path(), "node", "app", events);
+    let cluster = start_cluster(logs.path());
+    let cases = [
+        ("{service:checkout} > {service:payment}", 1),
+        (
+            "{service:checkout} > {service:payment} > {service:fraud}",
+            1,
+        ),
+        ("{service:checkout} > {service:mailer}", 1),
+        ("{service:checkout} >> {service:mailer}", 1),
+        ("{*} and not ({service:checkout} > {service:payment})", 1),
+        ("{service:fraud} span_duration>1m", 1),
+        ("{service:checkout} > {service:checkout}", 0),
+        ("{service:checkout} ~> {service:payment}", 0),
+        ("{service:checkout} ~>> {service:payment}", 1),
+        ("{service:checkout} ~>> {service:mailer}", 0),
+    ];
+    for (pattern, possible_count) in cases {
+        let (_, summary) = run_command(&cluster.client, &["traces", pattern]);
+        assert_eq!(summary["status"], "complete", "{pattern}");
+        assert_eq!(summary["count"]["certain"], 0, "{pattern}");
+        assert_eq!(summary["count"]["possible"], possible_count, "{pattern}");
+    }
+    let (edges, summary) = run_command(&cluster.client, &["graph"]);
+    assert!(edges.iter().all(|it| it["count"] == it["inferred_count"]));
+    assert!(summary.to_string().contains("the caller of 4 of the spans"));
 }
 
 #[test]
@@ -192,4 +238,25 @@ fn inferred_calls_of_train_ticket_are_possible_and_mostly_real() {
     let (_, summary) = run_command(&cluster.client, &["traces", pattern]);
     assert_eq!(summary["count"]["certain"], json!(0));
     assert!(summary["count"]["possible"].as_u64() > Some(0));
+
+    // By caller and callee, the traces in which the tracer recorded that call.
+    let mut real_calls = BTreeMap::<_, BTreeSet<_>>::new();
+    for trace in &traces {
+        let spans = Vec::from_iter(list_spans(trace).into_iter().map(|span| span.record));
+        for callee in &spans {
+            let find_span = |id| spans.iter().find(|span| span["span_id"] == id);
+            let mut ancestors = list_ancestors(get_text(callee, "span_id"));
+            if let Some(caller) = ancestors.find_map(|span| find_span(span.0)) {
+                let services = [caller, callee].map(|span| get_text(span, "service"));
+                (real_calls.entry(services).or_default()).insert(get_text(trace, "trace_id"));
+            }
+        }
+    }
+    assert!(real_calls.len() > 40);
+    for ([caller, callee], expected) in real_calls {
+        let pattern = format!("{{service:{caller}}} > {{service:{callee}}}");
+        let matches = export_traces(&cluster.client, &pattern, &["--list"]);
+        let found = BTreeSet::from_iter(list_trace_ids(&matches));
+        assert!(found.is_superset(&expected), "{pattern}");
+    }
 }

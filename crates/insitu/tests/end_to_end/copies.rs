@@ -1,5 +1,6 @@
 //! One record in two files of a node is no certain repetition, and two records are one only with evidence.
 
+use crate::causes::{run_command, write_log};
 use crate::support::{ALL_TIME, share_machine, start_cluster};
 use insitu_testkit::Query;
 use insitu_testkit::answer::Certainty;
@@ -173,7 +174,7 @@ fn burst_of_linked_events_is_certain_beside_an_unrelated_equal_message() {
             }
             (index % 6_000 / 50, event)
         };
-        crate::causes::write_log(logs.path(), "node", name, indexes.map(build_event));
+        write_log(logs.path(), "node", name, indexes.map(build_event));
     }
     let cluster = start_cluster(logs.path());
     let query = Query::traces("{failed} times 2", ALL_TIME);
@@ -254,7 +255,7 @@ fn only_equal_records_in_two_files_are_no_certain_repetition() {
         for (service, attempt) in ["first", "second"].into_iter().zip(attempts) {
             let trace_id = format!("4bf92f3577b34da6a3ce929d{trace:08x}");
             let event = json!({"msg": "retrying", "attempt": attempt, "trace_id": trace_id});
-            crate::causes::write_log(logs.path(), node, service, [(0, event)].into_iter());
+            write_log(logs.path(), node, service, [(0, event)].into_iter());
         }
     }
     let cluster = start_cluster(logs.path());
@@ -347,7 +348,7 @@ fn an_old_copy_without_the_trace_id_is_no_certain_repetition() {
             }
             (index, event)
         };
-        crate::causes::write_log(logs.path(), "node", name, (0..3_000).map(build_event));
+        write_log(logs.path(), "node", name, (0..3_000).map(build_event));
     }
     let cluster = start_cluster(logs.path());
     let query = Query::traces("{failed} times 2", ALL_TIME).with_limit(None);
@@ -356,8 +357,7 @@ fn an_old_copy_without_the_trace_id_is_no_certain_repetition() {
 }
 
 #[test]
-#[should_panic(expected = "a copy in a numbered file is a certain repetition")]
-fn known_issue_1393_equal_record_in_two_numbered_files_is_no_certain_repetition() {
+fn equal_record_in_two_numbered_files_is_no_certain_repetition() {
     let _machine = share_machine();
     let logs = tempfile::tempdir().unwrap();
     let directory = logs.path().join("node");
@@ -368,10 +368,8 @@ fn known_issue_1393_equal_record_in_two_numbered_files_is_no_certain_repetition(
     std::fs::write(directory.join("handler1.log"), log).unwrap();
     std::fs::write(directory.join("handler2.log"), error).unwrap();
     let cluster = start_cluster(logs.path());
-    let query = Query::traces("{retrying} times 2", ALL_TIME);
-    let count = cluster.client.run_query(&query).unwrap().summary.count;
-    assert_eq!(
-        count.certain, 0,
-        "a copy in a numbered file is a certain repetition"
-    );
+    let (traces, summary) = run_command(&cluster.client, &["traces", "{retrying} times 2"]);
+    assert_eq!(summary["status"], "complete");
+    assert_eq!(traces[0]["match"], "possible");
+    assert!(traces[0].to_string().contains("has_copies = false"));
 }

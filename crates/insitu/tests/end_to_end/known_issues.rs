@@ -36,26 +36,6 @@ fn query_trace(events: &[(&str, i64, &str, &str)], arguments: &[&str]) -> (Vec<V
 }
 
 #[test]
-#[should_panic(expected = "the call is missed")]
-fn known_issue_call_without_parent_ids_matches_beside_a_longer_one() {
-    // Checkout calls inventory and payment concurrently.
-    let events = [
-        ("checkout", 0, "info", "started"),
-        ("inventory", 10, "info", "started"),
-        ("payment", 20, "info", "started"),
-        ("payment", 30, "info", "finished"),
-        ("inventory", 40, "info", "finished"),
-        ("checkout", 50, "info", "finished"),
-    ];
-    let pattern = "{service:checkout} > {service:payment}";
-    let (traces, summary) = query_trace(&events, &["traces", pattern]);
-    assert!(
-        traces.len() == 1 || summary["status"] != "complete",
-        "the call is missed"
-    );
-}
-
-#[test]
 #[should_panic(expected = "the first error is in \"ledger\"")]
 fn known_issue_retry_of_another_call_hides_no_first_error() {
     // The retry belongs to a second call of payment, and the ledger fails because of the first.
@@ -73,6 +53,20 @@ fn known_issue_retry_of_another_call_hides_no_first_error() {
     assert!(
         service == "payment" || summary["status"] != "complete",
         "the first error is in {service}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the copy is a certain repetition")]
+fn known_issue_later_copy_in_a_numbered_file_is_no_certain_repetition() {
+    let [record, copy] = ["100", "101"].map(|milliseconds| {
+        format!("2026-06-01T12:00:00.{milliseconds}Z WARN retrying trace_id={TRACE_ID}\n")
+    });
+    let files = [("handler1.log", &*record), ("handler2.log", &*copy)];
+    let (_, summary) = query_files(&files, &["traces", "{retrying} times 2"]);
+    assert_eq!(
+        summary["count"]["certain"], 0,
+        "the copy is a certain repetition"
     );
 }
 

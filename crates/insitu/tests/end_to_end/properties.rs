@@ -48,6 +48,14 @@ const LINKED_CALLS: Workload = Workload {
     draw_query: draw_call_query,
     ..LINKED
 };
+const HANDLERS: Workload = Workload {
+    create_logs: RandomLogs::create_with_handlers,
+    draw_query: |rng, _| {
+        let (level, count) = (["warn", "error"].choose(rng), rng.random_range(2..=3));
+        let pattern = format!("{{level>={}}} times {count}", level.unwrap());
+        Query::traces(&pattern, ALL_TIME).with_limit(None)
+    },
+};
 const BROAD_CALLS: Workload = Workload {
     draw_query: |rng, logs| plan_as_broad(draw_call_query(rng, logs)),
     ..PLAIN
@@ -95,6 +103,20 @@ fn random_calls_equal_the_reference() {
         3 => check_revisions(seed, directory, CALLS),
         4 => check_revisions(seed, directory, BROAD_CALLS),
         _ => check_revisions(seed, directory, LINKED_CALLS),
+    });
+}
+
+#[test]
+fn random_records_of_two_handlers_equal_the_reference() {
+    check_seeds(|seed, directory| {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut logs = create_logs(rng, directory, HANDLERS)?;
+        logs.write_until(Micros::MAX)?;
+        let (cluster, reference) = (start_cluster(directory)?, logs.create_reference()?);
+        let query = (HANDLERS.draw_query)(rng, &logs);
+        let answer = cluster.client.run_query(&query)?;
+        reference.check(&query, &answer)?;
+        Ok(answer.summary.returned)
     });
 }
 

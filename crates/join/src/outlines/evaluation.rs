@@ -61,6 +61,8 @@ pub struct UndecidedTimes {
 pub struct OutlineResults {
     pub traces: Vec<TraceResult>,
     pub edges: Edges,
+    /// The sum of [`TraceSpans::count_unknown_parents`] over the traces of `edges`, times their weight.
+    pub unknown_parent_count: u64,
     pub undecided: Vec<UndecidedTimes>,
 }
 
@@ -69,6 +71,8 @@ impl OutlineResults {
     pub fn append(&mut self, other: OutlineResults) {
         self.traces.extend(other.traces);
         self.edges.merge(other.edges);
+        self.unknown_parent_count =
+            (self.unknown_parent_count).saturating_add(other.unknown_parent_count);
         self.undecided.extend(other.undecided);
     }
 }
@@ -95,6 +99,7 @@ pub fn evaluate_outlines(
         order: Vec::new(),
         sorted_events: Vec::new(),
         edges: HashMap::default(),
+        unknown_parent_count: 0,
         undecided: BTreeMap::new(),
     };
     let (mut trace, mut results) = (DecodedTrace::default(), Vec::new());
@@ -119,6 +124,7 @@ struct PageEvaluator<'a> {
     sorted_events: Vec<TraceEvent>,
     /// By the services of the caller and the callee.
     edges: HashMap<(u64, u64), EdgeCounts>,
+    unknown_parent_count: u64,
     /// By an index into [`PageReader::sources`].
     undecided: BTreeMap<(Doubt, usize), Window>,
 }
@@ -214,6 +220,7 @@ impl PageEvaluator<'_> {
     }
 
     fn add_edges(&mut self, tree: &TraceSpans) {
+        self.unknown_parent_count += tree.count_unknown_parents() * self.request.weight;
         for callee in &tree.spans {
             let caller = callee.parent.map(|parent| &tree.spans[parent as usize]);
             if let Some(caller) = caller.filter(|caller| caller.service != callee.service) {
@@ -253,6 +260,7 @@ impl PageEvaluator<'_> {
         OutlineResults {
             traces,
             edges: Edges(edges.collect()),
+            unknown_parent_count: self.unknown_parent_count,
             undecided: undecided.collect(),
         }
     }

@@ -47,6 +47,16 @@ pub struct OutlineSpan {
     pub resolution: Micros,
     /// See [`crate::record::Span::duration`].
     pub duration: Option<Micros>,
+    /// The part of `duration` by which an inferred descendant starts before the span's own events and logged descendants.
+    pub inferred_lead: Micros,
+}
+
+impl TraceSpans {
+    /// The spans without a logged parent, apart from one, which is the trace's root.
+    pub fn count_unknown_parents(&self) -> u64 {
+        let is_unknown = |span: &&OutlineSpan| span.is_inferred || span.parent.is_none();
+        (self.spans.iter().filter(is_unknown).count() as u64).saturating_sub(1)
+    }
 }
 
 /// What only the order of a timeline's events shows. Each event is an [`OutlineEvent::index`].
@@ -136,6 +146,8 @@ impl<'a> Outline<'a> {
         let (tree, extents) = (&self.tree, &self.schedule.extents);
         let top_down = tree.list_top_down();
         let starts = tree.list_starts(top_down.iter().copied(), &self.schedule);
+        let logged_children = top_down.iter().filter(|it| !tree.spans[**it].is_inferred);
+        let logged_starts = tree.list_starts(logged_children.copied(), &self.schedule);
         let mut listed_indexes = vec![0; top_down.len()];
         let mut spans: Vec<OutlineSpan> = Vec::with_capacity(top_down.len());
         for (index, listed_index) in top_down.into_iter().zip(0..) {
@@ -154,6 +166,7 @@ impl<'a> Outline<'a> {
                 extent: extents[index],
                 resolution: span.resolution.as_micros(),
                 duration: (span.has_duration).then(|| extents[index].1 - starts[index]),
+                inferred_lead: logged_starts[index] - starts[index],
             });
         }
         for index in (0..spans.len()).rev() {

@@ -8,7 +8,8 @@ use insitu_model::timeline::Doubt;
 tag_struct!(OutlineResults {
     1: traces,
     2: edges,
-    3: undecided
+    3: undecided,
+    4: unknown_parent_count
 });
 tag_struct!(TraceResult {
     1: verdict,

@@ -133,17 +133,24 @@ fn parse_limit(cursor: &mut Cursor<'_>, chain: &mut Sequence) -> Parsed<()> {
     }
 }
 
+fn peek_call(cursor: &mut Cursor<'_>) -> Option<(&'static str, Call)> {
+    let mut spellings = [">>", ">", "~>>", "~>"].into_iter();
+    let spelling = spellings.find(|spelling| cursor.get_rest().starts_with(spelling))?;
+    let call = Call {
+        is_direct: !spelling.ends_with(">>"),
+        follows_timeline: spelling.starts_with('~'),
+    };
+    Some((spelling, call))
+}
+
 fn parse_calls(cursor: &mut Cursor<'_>, steps: &mut Vec<Step>) -> Parsed<Expression> {
     let start = cursor.position;
     let first = parse_repetition(cursor, steps)?;
-    if !cursor.get_rest().starts_with('>') {
+    if peek_call(cursor).is_none() {
         return Ok(first);
     }
     let mut chain = require_calls(first, start)?;
-    while let Some((spelling, call)) = [(">>", Call::Ancestor), (">", Call::Parent)]
-        .into_iter()
-        .find(|(spelling, _)| cursor.get_rest().starts_with(spelling))
-    {
+    while let Some((spelling, call)) = peek_call(cursor) {
         cursor.advance(spelling.len());
         let start = cursor.position;
         let mut callee = require_calls(parse_repetition(cursor, steps)?, start)?;

@@ -6,7 +6,7 @@ use crate::Query;
 use crate::answer::Certainty::{self, Certain, Possible};
 use crate::answer::TimeRange;
 use crate::reference::DEFAULT_CLOCK_SKEW;
-use crate::reference::copies::list_distinct_choices;
+use crate::reference::copies::{count_proven_records, list_distinct_choices};
 use crate::reference::pattern::{Assumptions, Expression, Occurrence, Pattern, test_duration};
 use crate::reference::spans::{LoggedSpans, SpanBound};
 use crate::time::Micros;
@@ -125,8 +125,16 @@ impl Evaluator {
             max: choose(left.max, right.max),
         };
         match expression {
-            Expression::Sequence(_) => {
+            Expression::Sequence(sequence) => {
                 let mut bounds = self.evaluate_sequence(expression, operands);
+                if bounds.max == Some(Certain)
+                    && sequence.groups.iter().any(|group| {
+                        group.count > 1
+                            && count_proven_records(operands.allowed, 1 << group.step) < group.count
+                    })
+                {
+                    bounds.max = Some(Possible);
+                }
                 if bounds.min == Some(Certain)
                     && operands
                         .required

@@ -85,6 +85,30 @@ impl RandomLogs {
         RandomLogs::draw(rng, directory, true)
     }
 
+    /// Logs whose first node also has two handlers, which write some events to files whose names differ only in a number.
+    pub fn create_with_handlers(rng: &mut StdRng, directory: &Path) -> Result<RandomLogs> {
+        let mut logs = RandomLogs::create(rng, directory)?;
+        let first = logs.streams.remove(0);
+        let is_copied = |entry: &(Micros, Option<_>)| entry.1.is_some() && rng.random_bool(0.7);
+        let mut copied = first.pending.clone();
+        copied.retain(is_copied);
+        for (service, pending) in [("s3-sink", first.pending), ("s4-sink", copied)] {
+            let path = directory.join(&first.node).join(format!("{service}.log"));
+            let handler = Stream {
+                node: first.node.clone(),
+                log: RotatingLog::open(path, Scheme::Numbered)?,
+                logger: choose(rng, &[Logger::Pino, Logger::Logrus]),
+                service,
+                pending,
+                rotated_files: Vec::new(),
+                live_events: Vec::new(),
+                ..first
+            };
+            logs.streams.insert(0, handler);
+        }
+        Ok(logs)
+    }
+
     fn draw(rng: &mut StdRng, directory: &Path, is_linked: bool) -> Result<RandomLogs> {
         let mut logs = RandomLogs {
             node_names: (1..=choose(rng, &[1, 2, 3, 5, 8, 12]))

@@ -5,7 +5,7 @@ use crate::oracle::KnownEvent;
 use crate::time::{MILLISECOND, Micros, SECOND};
 use insitu_formats::{Event, LineFormat, Role};
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// By the hash of a name, that of its value: the level, service, span ID, message and integers. Two records differ if one name has two values.
 pub(super) fn hash_content(event: &Event<'_>) -> BTreeMap<u64, u64> {
@@ -44,6 +44,29 @@ pub(super) fn hash_content(event: &Event<'_>) -> BTreeMap<u64, u64> {
     values.iter().rev().map(hash).collect()
 }
 
+pub(super) fn hash_record(content: &BTreeMap<u64, u64>) -> u64 {
+    (content.iter()).fold(0, |hash, (name, value)| {
+        xxh3_64_with_seed(&value.to_le_bytes(), hash ^ name)
+    })
+}
+
+/// The number of `events` with `step`, where those of one node with equal times and content count in one log only.
+pub fn count_proven_records(events: &[Occurrence], step: u32) -> usize {
+    let mut records = HashMap::<_, HashMap<u32, usize>>::new();
+    for (index, event) in events.iter().enumerate() {
+        let key = (event.node, event.time, event.record.ok_or(index));
+        *records
+            .entry(key)
+            .or_default()
+            .entry(event.log)
+            .or_default() += usize::from(event.steps & step != 0);
+    }
+    records
+        .values()
+        .filter_map(|logs| logs.values().max())
+        .sum()
+}
+
 /// A copy of `event` has an earlier time than this.
 fn get_copy_limit(event: &Occurrence) -> Micros {
     event.time + event.resolution.min(SECOND) + 500 * MILLISECOND
@@ -65,6 +88,11 @@ fn are_instances(left: &str, right: &str) -> bool {
     split_at_numbers(left) == split_at_numbers(right)
 }
 
+fn may_be_simultaneous(left: &Occurrence, right: &Occurrence) -> bool {
+    let get_end = |event: &Occurrence| event.time + event.resolution.min(SECOND);
+    left.time < get_end(right) && right.time < get_end(left)
+}
+
 /// Sets [`Occurrence::is_in_file_with_copies`].
 pub(super) fn mark_files_with_copies(events: &mut [KnownEvent]) {
     let mut events_by_id = HashMap::<_, Vec<&KnownEvent>>::new();
@@ -74,7 +102,8 @@ pub(super) fn mark_files_with_copies(events: &mut [KnownEvent]) {
             let is_copy = |other: &&&KnownEvent| {
                 let agrees = |(name, value)| other.content.get(name).is_none_or(|own| own == value);
                 overlap_in_two_files(&event.occurrence, &other.occurrence)
-                    && !are_instances(&event.path, &other.path)
+                    && (!are_instances(&event.path, &other.path)
+                        || may_be_simultaneous(&event.occurrence, &other.occurrence))
                     && (event.split_ids().0.contains(id) || other.split_ids().0.contains(id))
                     && event.content.iter().all(agrees)
             };

@@ -79,6 +79,8 @@ pub struct Occurrence {
     pub steps: u32,
     /// Its file and another may hold one record that a sequence can use twice.
     pub is_in_file_with_copies: bool,
+    /// A hash of its content, if a sequence can use it twice and no container has written it.
+    pub record: Option<u64>,
 }
 
 /// The assumptions under which a trace is evaluated.

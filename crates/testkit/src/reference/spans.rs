@@ -1,7 +1,6 @@
 //! What the logged IDs and times of a trace prove about its spans, and what they leave open.
 //!
-//! Nothing here nests a span by time or shifts a clock. So where a timeline depends on that, the lower bound is no match
-//! and the upper one a possible match.
+//! Nothing here nests a span by time or shifts a clock. A call that the IDs leave open is a possible match.
 
 use super::pattern::Occurrence;
 use crate::answer::Certainty::{self, Certain, Possible};
@@ -146,8 +145,7 @@ impl SpanBound<'_> {
         if own.proves_call(call, caller, callee) {
             return proven;
         }
-        let is_open = other.leaves_call_open(call, caller, callee);
-        (is_open && (self.is_upper || self.is_negated)).then_some(Possible)
+        (other.leaves_call_open(call, caller, callee)).then_some(Possible)
     }
 
     pub fn test_duration(
@@ -182,13 +180,14 @@ impl SpanBound<'_> {
         verdict.filter(|_| is_match)
     }
 
-    /// Whether the parent of the span `name`, whose duration is unknown, may be shorter than `min_duration`.
+    /// Whether the logged parent of the span `name`, whose duration is unknown, may be shorter than `min_duration`.
     fn may_rule_out(&self, name: SpanName, min_duration: Micros) -> bool {
-        let parent = self.required.list_ancestors(name).first().copied();
-        let extent = parent.and_then(|parent| self.required.find_extent(parent));
+        let Some(&parent) = self.allowed.list_ancestors(name).first() else {
+            return false;
+        };
+        let extent = self.required.find_extent(parent);
         !self.is_negated
             && min_duration > 0
-            && self.allowed.spans.len() > 1
             && extent.is_none_or(|(start, end)| end - start - SECOND < min_duration)
     }
 

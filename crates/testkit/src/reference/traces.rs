@@ -1,6 +1,6 @@
 //! Collects the events that a trace query depends on, in batches of bounded size.
 
-use super::copies::{hash_content, is_reusable, mark_files_with_copies};
+use super::copies::{hash_content, hash_record, is_reusable, mark_files_with_copies};
 use super::pattern::{DURATION_BIT, SPAN_BIT, Step};
 use super::scan::ScannedEvent;
 use super::{Reference, syntax};
@@ -143,6 +143,8 @@ impl Selection<'_> {
             event.ids = ids;
             if (self.reusable_steps.iter()).any(|&reusable| is_reusable(steps, reusable)) {
                 event.content = hash_content(scanned.event);
+                event.occurrence.record =
+                    (scanned.event.envelope.is_none()).then(|| hash_record(&event.content));
             }
             event.groups = scanned.list_groups(query);
             event

@@ -33,7 +33,14 @@ pub(super) async fn build_graph(pass: &mut Pass<'_>) {
         }
     };
     let sample = selections.key.sample;
-    let edges = finish_count(pass, pattern, selections, page).page.edges;
+    let page = finish_count(pass, pattern, selections, page).page;
+    if page.unknown_parent_count > 0 {
+        pass.summary.notices.push(format!(
+            "no logged parent ID (`fields.parent_span_id`) names the caller of {} of the spans; each counts as an inferred call of the span \
+             that contains it in time, if there is one, so an edge may be missing or too low",
+            page.unknown_parent_count
+        ));
+    }
     if let Some(sample) = sample {
         let summary = &mut pass.summary;
         summary.step_counts = step_counts;
@@ -45,7 +52,11 @@ pub(super) async fn build_graph(pass: &mut Pass<'_>) {
         ));
     }
     let limit = usize::try_from(pass.get_remaining_count()).unwrap_or(usize::MAX);
-    let edges = edges.into_edges(sample.is_some()).into_iter().take(limit);
+    let edges = page
+        .edges
+        .into_edges(sample.is_some())
+        .into_iter()
+        .take(limit);
     let records = Vec::from_iter(edges.map(|edge| Record::Edge(edge.into())));
     pass.emit(records).await;
 }

@@ -42,6 +42,8 @@ pub(super) struct JoinPage {
     pub is_inexact: bool,
     /// For `insitu graph`.
     pub edges: Edges,
+    /// See [`insitu_join::outlines::OutlineResults::unknown_parent_count`].
+    pub unknown_parent_count: u64,
     /// For the winners, if they are more than those of one join.
     pub _reservation: Option<Reservation>,
 }

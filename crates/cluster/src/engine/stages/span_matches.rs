@@ -158,6 +158,8 @@ async fn decide_candidates(
         }
         undecided.extend(results.undecided);
         page.edges.merge(results.edges);
+        page.unknown_parent_count =
+            (page.unknown_parent_count).saturating_add(results.unknown_parent_count);
         if page.edges.0.len() > MAX_EDGES {
             pass.truncate(format!(
                 "the graph has over {MAX_EDGES} edges, so some are left out"

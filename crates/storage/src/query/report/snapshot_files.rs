@@ -2,7 +2,7 @@
 
 use crate::query::node_snapshot::NodeSnapshot;
 use crate::snapshot::log_file::LogFile;
-use insitu_model::store::{NamedFile, SnapshotFile};
+use insitu_model::store::{CopyClass, NamedFile, SnapshotFile};
 use insitu_query::time::Window;
 use std::sync::atomic::Ordering;
 use xxhash_rust::xxh3::Xxh3;
@@ -37,12 +37,15 @@ pub fn describe_names(file: &LogFile) -> NamedFile {
     }
 }
 
-/// See [`insitu_model::store::Snapshot::list_copy_classes`]. Paths that differ only in numbers are those of a program's instances.
-pub(in crate::query) fn get_copy_class(file: &LogFile) -> Option<u64> {
+/// See [`insitu_model::store::Snapshot::list_copy_classes`].
+pub(in crate::query) fn get_copy_class(file: &LogFile) -> Option<CopyClass> {
     let path = file.get_stream().path.as_os_str().as_encoded_bytes();
     let mut hasher = Xxh3::new();
     for run in path.chunk_by(|left, right| left.is_ascii_digit() == right.is_ascii_digit()) {
         hasher.update(if run[0].is_ascii_digit() { b"0" } else { run });
     }
-    file.content.source.has_copies.then(|| hasher.digest())
+    file.content.source.has_copies.then(|| CopyClass {
+        stream_index: file.stream_index,
+        name_hash: hasher.digest(),
+    })
 }
