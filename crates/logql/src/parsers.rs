@@ -10,7 +10,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
-const CRI_PREFIX: &str = r"(?-u:\S)+ std(?:out|err) [FP] ";
+const CRI_PREFIX: &str = r"[^ ]+ std(?:out|err) [FP] ";
 const DOCKER_PREFIX: &str = r#"\{"log":""#;
 const SPACE: &str = r"[ \t\r\n]*";
 /// What a label's name has as `_`, and a field's name in any spelling too.
@@ -28,9 +28,11 @@ impl Keys<'_> {
     fn build_regex(&self, separator: &str, nesting: &str) -> String {
         match self {
             Keys::Label(name) => name.replace('_', separator),
-            Keys::Path(keys) => {
-                Vec::from_iter(keys.iter().map(|key| regex::escape(key))).join(nesting)
-            }
+            Keys::Path(keys) => Vec::from_iter(
+                keys.iter()
+                    .map(|key| format!("(?u:{})", regex::escape(key))),
+            )
+            .join(nesting),
         }
     }
 }
@@ -48,61 +50,73 @@ pub(crate) fn build_key_regex(format: Format, keys: &Keys<'_>) -> String {
         }),
         // The key is outside of quotes.
         Format::Logfmt => [
-            r#"(?-u:[^"]|"(?:[^"\\]|\\.)*")*[ \t\n]"#,
-            r#"(?-u:[^"\\]|\\[^"]|\\"(?:[^"\\]|\\[^"\\]|\\\\\\?.)*\\")*(?: |\\[tn])"#,
+            r#"(?:[^"]|"(?:[^"\\]|\\.)*")*[ \t\n]"#,
+            r#"(?:[^"\\]|\\[^"]|\\"(?:[^"\\]|\\[^"\\]|\\\\\\?.)*\\")*(?: |\\[tn])"#,
         ]
         .map(|pairs| format!("(?:{pairs})?{}=", keys.build_regex(SEPARATOR, ""))),
     };
-    format!(r"(?s)\A(?:(?:{CRI_PREFIX})?{plain}|{DOCKER_PREFIX}{wrapped})")
+    format!(r"(?s-u)\A(?:(?:{CRI_PREFIX})?{plain}|{DOCKER_PREFIX}{wrapped})")
 }
 
 /// The first matches the lines that start and end as a JSON object does. Of those, the second matches a Docker
 /// envelope around other text.
 pub(crate) fn build_object_regexes() -> [String; 2] {
     [
-        format!(r#"(?s)\A(?:{CRI_PREFIX})?{SPACE}\{{{SPACE}(?:".*)?\}}{SPACE}(?:\n|\z)"#),
-        format!(r#"\A{DOCKER_PREFIX}[^{{].*","stream":"std"#),
+        format!(r#"(?s-u)\A(?:{CRI_PREFIX})?{SPACE}\{{{SPACE}(?:".*)?\}}{SPACE}(?:\n|\z)"#),
+        format!(r#"(?-u)\A{DOCKER_PREFIX}[^{{].*","stream":"std"#),
     ]
 }
 
-/// The labels that `parser` extracts from `line`, in the order of their keys. `None` if it is no JSON object.
-pub fn extract_labels(parser: &Parser, line: &str) -> Option<Vec<(String, String)>> {
+/// A name and a value.
+type Label<'a> = (Cow<'a, str>, Cow<'a, str>);
+
+/// The labels that `parser` extracts from `line`. `None` if it is no JSON object.
+pub fn extract_labels<'a>(parser: &'a Parser, line: &'a str) -> Option<Vec<Label<'a>>> {
+    match remove_envelope(line) {
+        Cow::Borrowed(text) => parse_text(parser, text),
+        Cow::Owned(text) => parse_text(parser, &text).map(copy_labels),
+    }
+}
+
+pub(crate) fn copy_labels(labels: Vec<Label<'_>>) -> Vec<Label<'static>> {
+    let copy_label =
+        |(name, value): Label<'_>| (name.into_owned().into(), value.into_owned().into());
+    labels.into_iter().map(copy_label).collect()
+}
+
+fn parse_text<'a>(parser: &'a Parser, text: &'a str) -> Option<Vec<Label<'a>>> {
     let mut labels = Vec::new();
-    let mut add_value = |keys: &[Cow<'_, str>], value: String| {
-        if parser.extractions.is_empty() {
-            labels.push((sanitize_name(&keys.join("_")), value));
-            return;
+    let mut add_value = |keys: &[Cow<'a, str>], value: Cow<'a, str>| match keys {
+        _ if !parser.extractions.is_empty() => {
+            let extractions = parser.extractions.iter().filter(|(_, path)| path == keys);
+            labels.extend(extractions.map(|(label, _)| (label.into(), value.clone())));
         }
-        let extractions = parser.extractions.iter().filter(|(_, path)| path == keys);
-        labels.extend(extractions.map(|(label, _)| (label.clone(), value.clone())));
+        [key] => labels.push((sanitize_name(key.clone()), value)),
+        _ => labels.push((sanitize_name(keys.join("_").into()), value)),
     };
-    let text = remove_envelope(line);
     match parser.format {
-        Format::Json => visit_json(&text, &mut Vec::new(), &mut add_value)?,
-        Format::Logfmt => visit_logfmt(&text, &mut add_value),
+        Format::Json => visit_json(text, &mut Vec::new(), &mut add_value)?,
+        Format::Logfmt => visit_logfmt(text, &mut add_value),
     }
     Some(labels)
 }
 
-/// `name` with `_` for each character that a label's name cannot have.
-pub(crate) fn sanitize_name(name: &str) -> String {
-    let name = name.trim();
-    let has_leading_digit = name.starts_with(|character: char| character.is_ascii_digit());
-    let convert = |character: char| match character.is_ascii_alphanumeric() {
-        true => character,
-        false => '_',
+/// `name` with `_` for each character that a label's name cannot have, and before a leading digit.
+pub(crate) fn sanitize_name(name: Cow<'_, str>) -> Cow<'_, str> {
+    let is_invalid = |character: char| !character.is_ascii_alphanumeric() && character != '_';
+    let name = match name.contains(is_invalid) {
+        true => name.trim().replace(is_invalid, "_").into(),
+        false => name,
     };
-    let prefix = has_leading_digit.then_some('_');
-    prefix
-        .into_iter()
-        .chain(name.chars().map(convert))
-        .collect()
+    match name.starts_with(|character: char| character.is_ascii_digit()) {
+        true => format!("_{name}").into(),
+        false => name,
+    }
 }
 
 fn remove_envelope(line: &str) -> Cow<'_, str> {
     static ENVELOPE: LazyLock<Regex> = LazyLock::new(|| {
-        let pattern =
-            format!(r#"\A(?:[^ ]+ std(?:out|err) [FP] |{DOCKER_PREFIX}.*","stream":"std)"#);
+        let pattern = format!(r#"\A(?:{CRI_PREFIX}|{DOCKER_PREFIX}.*","stream":"std)"#);
         Regex::new(&pattern).expect("the pattern is valid")
     });
     let Some(envelope) = ENVELOPE.find(line) else {
@@ -116,21 +130,29 @@ fn remove_envelope(line: &str) -> Cow<'_, str> {
     Cow::Owned(texts.collect())
 }
 
-type Visitor<'a> = dyn FnMut(&[Cow<'_, str>], String) + 'a;
+type Visitor<'a, 'b> = dyn FnMut(&[Cow<'a, str>], Cow<'a, str>) + 'b;
+
+/// A key that is borrowed unless it has an escape.
+#[derive(PartialEq, Eq, PartialOrd, Ord, serde::Deserialize)]
+struct Key<'a>(#[serde(borrow)] Cow<'a, str>);
 
 /// Skips arrays and `null`. Each level parses its text again, so the depth has a limit.
-fn visit_json(text: &str, keys: &mut Vec<Cow<'_, str>>, visit: &mut Visitor<'_>) -> Option<()> {
+fn visit_json<'a>(
+    text: &'a str,
+    keys: &mut Vec<Cow<'a, str>>,
+    visit: &mut Visitor<'a, '_>,
+) -> Option<()> {
     let mut objects = serde_json::Deserializer::from_str(text).into_iter();
-    let members: BTreeMap<String, &RawValue> = objects.next()?.ok()?;
+    let members: BTreeMap<Key<'_>, &RawValue> = objects.next()?.ok()?;
     for (key, value) in members {
-        keys.push(key.into());
+        keys.push(key.0);
         match value.get().as_bytes()[0] {
             b'{' if keys.len() < insitu_query::syntax::MAX_DEPTH => {
                 visit_json(value.get(), keys, visit)?
             }
             b'{' | b'[' | b'n' => {}
             b'"' => visit(keys, decode_string(value.get())),
-            _ => visit(keys, value.get().to_owned()),
+            _ => visit(keys, value.get().into()),
         }
         keys.pop();
     }
@@ -138,12 +160,16 @@ fn visit_json(text: &str, keys: &mut Vec<Cow<'_, str>>, visit: &mut Visitor<'_>)
 }
 
 /// The text of a string in double quotes. One with an invalid escape keeps its escapes.
-fn decode_string(quoted: &str) -> String {
-    serde_json::from_str(quoted).unwrap_or_else(|_| quoted[1..quoted.len() - 1].to_owned())
+fn decode_string(quoted: &str) -> Cow<'_, str> {
+    let text = &quoted[1..quoted.len() - 1];
+    match text.contains('\\') {
+        true => serde_json::from_str(quoted).map_or(text.into(), Cow::Owned),
+        false => text.into(),
+    }
 }
 
 /// Skips keys without a value, and what is no pair.
-fn visit_logfmt(text: &str, visit: &mut Visitor<'_>) {
+fn visit_logfmt<'a>(text: &'a str, visit: &mut Visitor<'a, '_>) {
     static TOKEN: LazyLock<Regex> = LazyLock::new(|| {
         Regex::new(r#"(?s)(?:[^\x00- "]|"(?:[^"\\]|\\.)*")+"#).expect("the pattern is valid")
     });
@@ -151,7 +177,7 @@ fn visit_logfmt(text: &str, visit: &mut Visitor<'_>) {
     for (key, value) in pairs.filter(|(key, _)| !key.is_empty() && !key.contains('"')) {
         let value = match value.starts_with('"') && value.ends_with('"') {
             true => decode_string(value),
-            false => value.to_owned(),
+            false => value.into(),
         };
         if !value.is_empty() {
             visit(&[key.into()], value);

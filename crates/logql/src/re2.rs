@@ -4,28 +4,29 @@
 //! repetition, `\<` and `\>`, and in a class `[`, `&&`, `--` and `~~`.
 
 use crate::{Error, Result};
+use insitu_query::syntax::MAX_REGEX_BYTES;
 use regex::bytes::{Regex, RegexBuilder};
 
 /// The regex that matches where `pattern` does, or with `is_anchored` only a whole value.
 pub(crate) fn compile_regex(pattern: &str, is_anchored: bool) -> Result<Regex> {
     let converted = convert_syntax(pattern);
-    let compile = |text: &str| {
-        let result =
-            (RegexBuilder::new(text).size_limit(insitu_query::syntax::MAX_REGEX_BYTES)).build();
-        result.map_err(|error| {
-            let message = error.to_string();
-            let cause = message.lines().last().unwrap_or_default();
-            let cause = cause.trim_start_matches("error: ");
-            Error::Invalid(format!("invalid regex `{pattern}`: {cause}"))
-        })
+    let describe_error = |error: &dyn std::fmt::Display| {
+        // The last line has the cause, and the others repeat the regex.
+        let message = error.to_string();
+        let cause = message.lines().last().unwrap_or_default();
+        let cause = cause.trim_start_matches("error: ");
+        Error::Invalid(format!("invalid regex `{pattern}`: {cause}"))
     };
     // Only a regex that is valid by itself keeps its meaning inside a group.
-    compile(&converted)?;
+    (regex_syntax::ast::parse::Parser::new().parse(&converted))
+        .map_err(|error| describe_error(&error))?;
     // Filters compile with the flag `R`, which makes a carriage return end a line.
-    compile(&match is_anchored {
+    let text = match is_anchored {
         true => format!(r"\A(?s-R:{converted})\z"),
         false => format!("(?-R:{converted})"),
-    })
+    };
+    let regex = RegexBuilder::new(&text).size_limit(MAX_REGEX_BYTES).build();
+    regex.map_err(|error| describe_error(&error))
 }
 
 fn convert_syntax(pattern: &str) -> String {

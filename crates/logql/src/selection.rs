@@ -6,16 +6,19 @@
 pub(crate) mod condition;
 mod entries;
 pub(crate) mod label_source;
+mod wider_filter;
 
 pub use entries::{Entry, LineLabels};
+pub use wider_filter::WiderFilter;
 
 use crate::parsers::{Keys, build_key_regex, build_object_regexes, sanitize_name};
 use crate::re2::compile_regex;
 use crate::syntax::{Format, LabelFilter, LogQuery, Parser, Stage, TemplatePart, TextPattern};
-use crate::{Error, Result, refuse};
+use crate::{Result, refuse};
 use condition::Condition;
-use insitu_query::syntax::{parse_filter, quote_value};
+use insitu_query::syntax::quote_value;
 use label_source::{LabelSource, UNKNOWN_LEVEL, ValueTest};
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 const LEVEL_LABEL: &str = "detected_level";
@@ -36,7 +39,11 @@ impl StreamLabels {
     /// The built-in labels, and one for each of `fields`.
     pub fn new<'a>(fields: impl IntoIterator<Item = &'a str>) -> StreamLabels {
         let names = fields.into_iter().chain(BUILT_IN_LABELS);
-        StreamLabels(names.map(sanitize_name).collect())
+        StreamLabels(
+            names
+                .map(|name| sanitize_name(name.into()).into_owned())
+                .collect(),
+        )
     }
 
     pub fn list_names(&self) -> Vec<String> {
@@ -81,7 +88,7 @@ impl Selection {
 
     /// The filter in insitu's syntax.
     pub fn build_filter(&self) -> Result<String> {
-        format_filter(self.filter.clone().simplify())
+        self.filter.clone().simplify().format_filter()
     }
 
     pub(crate) fn add_condition(&mut self, condition: Condition) {
@@ -156,8 +163,7 @@ impl Selection {
             return refuse("a parser after `drop` or `keep`");
         }
         if parser.format == Format::Json {
-            let [is_object, is_wrapped_text] =
-                build_object_regexes().map(|regex| test_bytes(&regex));
+            let [is_object, is_wrapped_text] = build_object_regexes().map(Condition::Syntax);
             self.add_error(JSON_ERROR, !is_object | is_wrapped_text);
         }
         Ok(())
@@ -198,7 +204,7 @@ impl Selection {
                 let source = self.find_source(label)?;
                 let has_error = source.test_conversion_error(*quantity) & is_evaluated.clone();
                 // An error that depends on earlier ones could double the filter's size with each stage.
-                format_filter(has_error.clone())?;
+                has_error.format_filter()?;
                 self.add_error("LabelFilterErr", has_error);
                 source.test_comparison(*operator, *quantity, *bound)
             }
@@ -277,7 +283,7 @@ impl Selection {
             key_regexes.push(build_key_regex(parser.format, &keys));
         }
         Ok(found_field.map(|field| LabelSource {
-            guard: test_bytes(&key_regexes.join("|")),
+            guard: Condition::Syntax(key_regexes.join("|")),
             ..LabelSource::from_field(&format!(".{field}"))
         }))
     }
@@ -294,14 +300,15 @@ impl Selection {
         for parser in self.list_parsers() {
             parser.extractions.first()?;
             labels.extend(
-                (parser.extractions.iter()).map(|(name, _)| self.name_parsed_label(name.clone())),
+                (parser.extractions.iter())
+                    .map(|(name, _)| self.name_parsed_label(name.into()).into_owned()),
             );
         }
         Some(labels.into_iter().collect())
     }
 
     /// The label for the key `name` of a line.
-    pub fn name_parsed_label(&self, name: String) -> String {
+    pub fn name_parsed_label<'a>(&self, name: Cow<'a, str>) -> Cow<'a, str> {
         match self.is_reserved(&name) {
             true => name + PARSED_SUFFIX,
             false => name,
@@ -320,10 +327,6 @@ fn get_unparsed_source(label: &str) -> LabelSource {
     }
 }
 
-fn test_bytes(regex: &str) -> Condition {
-    Condition::Test(format!("~~{}", quote_value(regex)))
-}
-
 /// Passes the lines that contain one of `patterns`.
 fn test_line(patterns: &[TextPattern]) -> Result<Condition> {
     let mut regexes = Vec::new();
@@ -338,17 +341,8 @@ fn test_line(patterns: &[TextPattern]) -> Result<Condition> {
             TextPattern::Regex(text) => compile_regex(text, false)?.as_str().to_owned(),
         });
     }
-    Ok(test_bytes(&regexes.join("|")))
-}
-
-/// The text of `condition`, if it is within the limits of a filter.
-pub(crate) fn format_filter(condition: Condition) -> Result<String> {
-    let text = condition.to_string();
-    match parse_filter(&text) {
-        Ok(_) => Ok(text),
-        Err(error) => Err(Error::Unsupported(format!(
-            "this query, since its filter exceeds a limit: {}",
-            error.message
-        ))),
-    }
+    Ok(Condition::Regex(format!(
+        "~~{}",
+        quote_value(&regexes.join("|"))
+    )))
 }

@@ -83,6 +83,24 @@ test("random log queries return Loki's lines and labels", async () => {
   assert.ok(nonEmptyCount > 100, `${nonEmptyCount}`);
 });
 
+test("a limit keeps the newest or the oldest lines", async () => {
+  const random = createRandom(SEED + 1);
+  for (let index = 0; index < 60; index++) {
+    const { text, select } = createLogQuery(random, true);
+    const [limit, direction] = [1 + random.next(5), random.pick(["forward", "backward"])];
+    const { data } = await queryRange(text, { limit, direction });
+    const sortTimes = (times) =>
+      times.sort((left, right) => (direction === "forward" ? left - right : right - left));
+    const entries = select(events);
+    const times = data.result.flatMap(({ values }) => values.map(([time]) => Number(time.slice(0, -6))));
+    assert.deepEqual(sortTimes(times), sortTimes(entries.map(({ time }) => time)).slice(0, limit), text);
+    assert.ok(
+      listLines(data.result).every((line) => entries.some((entry) => entry.line === line)),
+      text,
+    );
+  }
+});
+
 test("random metric queries return Loki's samples, or its pipeline error", async () => {
   const random = createRandom(SEED);
   let [nonEmptyCount, oversizedCount] = [0, 0];

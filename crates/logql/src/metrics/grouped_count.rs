@@ -5,7 +5,6 @@
 
 use super::Labels;
 use crate::selection::condition::Condition;
-use crate::selection::format_filter;
 use crate::selection::label_source::LabelSource;
 use crate::{Error, Result, Selection, refuse};
 use insitu_model::aggregate::{AggregateSpec, GroupBy, Row};
@@ -78,12 +77,12 @@ impl GroupedCount {
                 false => GroupBy::Fields(fields),
             },
             share: (share != Condition::FALSE)
-                .then(|| format_filter(share))
+                .then(|| share.format_filter())
                 .transpose()?,
             ..self.spec.clone()
         };
         Ok(Operation::Stats {
-            filter: format_filter(self.filter.clone())?,
+            filter: self.filter.format_filter()?,
             aggregate,
         })
     }

@@ -1,5 +1,7 @@
 //! Filters in insitu's syntax, with constants folded. A filter has few regexes, so known ones are not repeated.
 
+use crate::{Result, refuse};
+use insitu_query::syntax::{MAX_QUERY_BYTES, MAX_REGEX_COUNT, quote_value};
 use std::fmt::{self, Display, Formatter};
 use std::ops::{BitAnd, BitOr, Not};
 
@@ -7,6 +9,10 @@ use std::ops::{BitAnd, BitOr, Not};
 pub(crate) enum Condition {
     /// The text of one predicate.
     Test(String),
+    /// Likewise, with a regex.
+    Regex(String),
+    /// A regex on the line's bytes that says whether a parser finds something. The index never decides it.
+    Syntax(String),
     Not(Box<Condition>),
     And(Vec<Condition>),
     Or(Vec<Condition>),
@@ -29,7 +35,7 @@ impl Condition {
         let replace = |operand: Condition| operand.replace(target, value);
         match self {
             _ if self == *target => value.into(),
-            Condition::Test(_) => self,
+            Condition::Test(_) | Condition::Regex(_) | Condition::Syntax(_) => self,
             Condition::Not(operand) => !replace(*operand),
             Condition::And(operands) => Condition::all(operands.into_iter().map(replace)),
             Condition::Or(operands) => Condition::any(operands.into_iter().map(replace)),
@@ -46,6 +52,41 @@ impl Condition {
             operands[index] = operands.iter().fold(operand, Condition::assume);
         }
         Condition::all(operands)
+    }
+
+    /// The text of the filter, if it is within the limits of one.
+    pub fn format_filter(&self) -> Result<String> {
+        let text = self.to_string();
+        let limit = match (
+            self.count_regexes() > MAX_REGEX_COUNT,
+            text.len() > MAX_QUERY_BYTES,
+        ) {
+            (false, false) => return Ok(text),
+            (true, _) => format!("{MAX_REGEX_COUNT} regexes"),
+            (_, true) => format!("{MAX_QUERY_BYTES} bytes"),
+        };
+        refuse(format!(
+            "this query, since its filter exceeds a limit: it has at most {limit}"
+        ))
+    }
+
+    fn count_regexes(&self) -> usize {
+        match self {
+            Condition::Test(_) => 0,
+            Condition::Regex(_) | Condition::Syntax(_) => 1,
+            Condition::Not(operand) => operand.count_regexes(),
+            Condition::And(operands) | Condition::Or(operands) => {
+                operands.iter().map(Condition::count_regexes).sum()
+            }
+        }
+    }
+
+    /// The conditions that all hold.
+    pub fn into_conjuncts(self) -> Vec<Condition> {
+        match self {
+            Condition::And(operands) => operands,
+            operand => vec![operand],
+        }
     }
 
     pub fn all(operands: impl IntoIterator<Item = Condition>) -> Condition {
@@ -76,7 +117,9 @@ impl Not for Condition {
 
     fn not(self) -> Condition {
         match self {
-            Condition::Test(_) => Condition::Not(Box::new(self)),
+            Condition::Test(_) | Condition::Regex(_) | Condition::Syntax(_) => {
+                Condition::Not(Box::new(self))
+            }
             Condition::Not(operand) => *operand,
             Condition::And(operands) => Condition::any(operands.into_iter().map(Not::not)),
             Condition::Or(operands) => Condition::all(operands.into_iter().map(Not::not)),
@@ -91,11 +134,11 @@ impl BitAnd for Condition {
         if self == Condition::FALSE || other == Condition::FALSE {
             return Condition::FALSE;
         }
-        let split = |condition| match condition {
-            Condition::And(operands) => operands,
-            operand => vec![operand],
-        };
-        join_operands(split(self), split(other), Condition::And)
+        join_operands(
+            self.into_conjuncts(),
+            other.into_conjuncts(),
+            Condition::And,
+        )
     }
 }
 
@@ -132,7 +175,12 @@ impl Display for Condition {
             Vec::from_iter(operands.iter().map(Condition::to_string)).join(separator)
         };
         match self {
-            Condition::Test(text) => formatter.write_str(text),
+            Condition::Test(text) | Condition::Regex(text) => formatter.write_str(text),
+            // Agents first search whole blocks for a regex without its anchors, which takes these far past each line's
+            // end. They skip that for a regex that matches an empty text, as no event does.
+            Condition::Syntax(regex) => {
+                write!(formatter, "~~{}", quote_value(&format!(r"{regex}|\A\z")))
+            }
             Condition::Not(operand) => write!(formatter, "not {operand}"),
             Condition::And(operands) if operands.is_empty() => formatter.write_str("*"),
             Condition::Or(operands) if operands.is_empty() => formatter.write_str("not *"),

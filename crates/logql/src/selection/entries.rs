@@ -2,7 +2,7 @@
 
 use super::label_source::UNKNOWN_LEVEL;
 use super::{BUILT_IN_LABELS, ERROR_LABEL, JSON_ERROR, LEVEL_LABEL, Selection};
-use crate::extract_labels;
+use crate::parsers::{copy_labels, extract_labels};
 use crate::syntax::{Stage, TemplatePart};
 use insitu_model::record::Line;
 use std::borrow::Cow;
@@ -26,7 +26,10 @@ impl Selection {
     pub fn build_entry<'a>(&'a self, line: &'a Line) -> Entry<'a> {
         let content = &line.content;
         let bytes = content.get_text();
-        let mut text = String::from_utf8_lossy(bytes.strip_suffix(b"\r").unwrap_or(bytes));
+        let bytes = bytes.strip_suffix(b"\r").unwrap_or(bytes);
+        // The lossy conversion validates several times more slowly.
+        let mut text =
+            str::from_utf8(bytes).map_or_else(|_| String::from_utf8_lossy(bytes), Cow::Borrowed);
         let has_metadata = self.list_parsers().next().is_none();
         let level = line.level.map_or(UNKNOWN_LEVEL, |level| level.as_str());
         let own_labels = [
@@ -46,10 +49,13 @@ impl Selection {
         for stage in &self.stages {
             match stage {
                 Stage::Parser(parser) => {
-                    let failure = || vec![(ERROR_LABEL.to_owned(), JSON_ERROR.to_owned())];
-                    for (name, value) in extract_labels(parser, &text).unwrap_or_else(failure) {
-                        let name = self.name_parsed_label(name);
-                        labels.entry(name.into()).or_insert(value.into());
+                    let parsed = match &text {
+                        Cow::Borrowed(text) => extract_labels(parser, text),
+                        Cow::Owned(text) => extract_labels(parser, text).map(copy_labels),
+                    };
+                    let failure = || vec![(ERROR_LABEL.into(), JSON_ERROR.into())];
+                    for (name, value) in parsed.unwrap_or_else(failure) {
+                        labels.entry(self.name_parsed_label(name)).or_insert(value);
                     }
                 }
                 Stage::LineFormat(parts) => {

@@ -39,7 +39,11 @@ impl LabelSource {
     }
 
     fn test_regex(&self, regex: &str) -> Condition {
-        self.test_field(&format!("~{}", quote_value(regex)))
+        Condition::Regex(format!(
+            "{}~{}",
+            quote_value(&self.field),
+            quote_value(regex)
+        ))
     }
 
     pub fn test_field_presence(&self) -> Condition {
@@ -63,6 +67,9 @@ impl LabelSource {
                 Condition::any(names.map(|name| self.test_field(&format!(":{name}"))))
             }
             TextPattern::Regex(text) if text == ".*" => Condition::TRUE,
+            TextPattern::Regex(text) if text == ".+" && matches!(&*self.field, "node" | "path") => {
+                Condition::TRUE
+            }
             TextPattern::Regex(text) if text == ".+" => self.test_field(r#"!="""#),
             TextPattern::Regex(_) => self.test_regex(&test.get_regex()),
             TextPattern::Literal(value) => {

@@ -4,11 +4,10 @@ use super::parameters::Parameters;
 use super::{LokiConfig, LokiError, LokiResult};
 use crate::error::ApiError;
 use crate::results::{collect_records, describe_coverage};
-use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{FromRequest, Request as HttpRequest};
 use axum::http::StatusCode;
-use axum::http::header::CACHE_CONTROL;
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::IntoResponse;
 use futures::future::try_join_all;
 use insitu_client::Client;
@@ -166,7 +165,13 @@ impl Call {
                     content,
                     warnings: coverage.warnings,
                 };
-                return Ok(([(CACHE_CONTROL, "no-store")], Json(body)).into_response());
+                // `Json` writes into a `BytesMut`, which is slower.
+                let bytes = serde_json::to_vec(&body).expect("all keys are strings");
+                let headers = [
+                    (CONTENT_TYPE, "application/json"),
+                    (CACHE_CONTROL, "no-store"),
+                ];
+                return Ok((headers, bytes).into_response());
             }
         };
         Err(LokiError(ApiError::new(

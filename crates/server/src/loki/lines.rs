@@ -40,7 +40,8 @@ pub(super) fn build_streams<'a>(
     selection: &'a Selection,
     lines: impl Iterator<Item = &'a Line>,
 ) -> Vec<Stream<'a>> {
-    let mut groups = foldhash::HashMap::default();
+    let line_count = lines.size_hint().1.unwrap_or(0);
+    let mut groups = foldhash::HashMap::with_capacity_and_hasher(line_count, Default::default());
     for (index, line) in lines.enumerate() {
         let entry = selection.build_entry(line);
         let (_, values) = groups.entry(entry.labels).or_insert((index, Vec::new()));
@@ -75,6 +76,33 @@ pub(super) fn build_search(
     })
 }
 
+/// The records of `request`, which is the search of `selection`. It first tries a filter that the index may decide.
+async fn find_lines(
+    call: &Call,
+    selection: &Selection,
+    request: Request,
+) -> LokiResult<Vec<Record>> {
+    if let Some(wider) = selection.widen_filter()? {
+        let operation = Operation::Search {
+            filter: wider.filter.clone(),
+            context: 0,
+        };
+        let search = call.run_request(Request {
+            operation,
+            ..request.clone()
+        });
+        // The regexes are compiled while the agents search.
+        let ((records, _), is_selected) =
+            futures::try_join!(search, async { Ok(wider.compile_test()) })?;
+        if (records.iter().filter_map(Record::as_line))
+            .all(|line| is_selected(line.content.get_text()))
+        {
+            return Ok(records);
+        }
+    }
+    Ok(call.run_request(request).await?.0)
+}
+
 pub(super) async fn search_lines(call: Call, query: &LogQuery) -> LokiResult {
     let parameters = &call.parameters;
     if parameters.parse_duration("interval")? > Some(0) {
@@ -86,7 +114,7 @@ pub(super) async fn search_lines(call: Call, query: &LogQuery) -> LokiResult {
     let limit = parameters.parse_limit("limit", DEFAULT_LINE_COUNT)?;
     let mut request = build_search(&selection, parameters.parse_window(HOUR)?, limit)?;
     request.options.is_reversed = parameters.parse_is_forward()?;
-    let (records, _) = call.run_request(request).await?;
+    let records = find_lines(&call, &selection, request).await?;
     let streams = build_streams(&selection, records.iter().filter_map(Record::as_line));
     call.respond_with_result("streams", streams)
 }
@@ -120,27 +148,26 @@ async fn detect_fields(call: &Call) -> LokiResult<BTreeMap<String, DetectedField
     let limit = parameters.parse_limit("line_limit", DEFAULT_LINE_COUNT)?;
     let request = build_search(&selection, parameters.parse_window(HOUR)?, limit)?;
     let (records, _) = call.run_request(request).await?;
+    let parsers = [("json", Format::Json), ("logfmt", Format::Logfmt)].map(|(name, format)| {
+        (
+            name,
+            Parser {
+                format,
+                extractions: Vec::new(),
+            },
+        )
+    });
     let mut fields = BTreeMap::<_, DetectedField>::new();
     for line in records.iter().filter_map(Record::as_line) {
         let text = String::from_utf8_lossy(line.content.get_text());
-        let parse_line = |(name, format)| {
-            let extractions = Vec::new();
-            Some((
-                name,
-                extract_labels(
-                    &Parser {
-                        format,
-                        extractions,
-                    },
-                    &text,
-                )?,
-            ))
-        };
-        let formats = [("json", Format::Json), ("logfmt", Format::Logfmt)];
-        let (parser, labels) = formats.into_iter().find_map(parse_line).unwrap_or_default();
+        let result = (parsers.iter())
+            .find_map(|(name, parser)| Some((*name, extract_labels(parser, &text)?)));
+        let (parser, labels) = result.unwrap_or_default();
         for (name, value) in labels {
-            let field = fields.entry(selection.name_parsed_label(name)).or_default();
-            field.values.insert(value);
+            let field = fields
+                .entry(selection.name_parsed_label(name).into_owned())
+                .or_default();
+            field.values.insert(value.into_owned());
             field.parsers.insert(parser);
         }
     }
