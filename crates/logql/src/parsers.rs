@@ -17,13 +17,14 @@ const SPACE: &str = r"[ \t\r\n]*";
 const SEPARATOR: &str = "[_.-]";
 
 /// Which keys give a label its value.
-pub(crate) enum Keys<'a> {
+#[derive(Clone, Debug)]
+pub(crate) enum Keys {
     /// Any that become this name.
-    Label(&'a str),
-    Path(&'a [String]),
+    Label(String),
+    Path(Vec<String>),
 }
 
-impl Keys<'_> {
+impl Keys {
     /// `separator` stands for each `_` of a label, and `nesting` is between the keys of a path.
     fn build_regex(&self, separator: &str, nesting: &str) -> String {
         match self {
@@ -38,7 +39,8 @@ impl Keys<'_> {
 }
 
 /// Matches the lines in which `format` has a value, other than an object, an array or `null`, under `keys`.
-pub(crate) fn build_key_regex(format: Format, keys: &Keys<'_>) -> String {
+/// The value of a logfmt pair must also start with a match of `pair_value`.
+pub(crate) fn build_key_regex(format: Format, keys: &Keys, pair_value: &str) -> String {
     // Inside a Docker envelope, each quote and backslash has a backslash before it.
     let [plain, wrapped] = match format {
         Format::Json => [r#"""#, r#"\\""#].map(|quote| {
@@ -53,9 +55,21 @@ pub(crate) fn build_key_regex(format: Format, keys: &Keys<'_>) -> String {
             r#"(?:[^"]|"(?:[^"\\]|\\.)*")*[ \t\n]"#,
             r#"(?:[^"\\]|\\[^"]|\\"(?:[^"\\]|\\[^"\\]|\\\\\\?.)*\\")*(?: |\\[tn])"#,
         ]
-        .map(|pairs| format!("(?:{pairs})?{}=", keys.build_regex(SEPARATOR, ""))),
+        .map(|pairs| {
+            format!(
+                "(?:{pairs})?{}={pair_value}",
+                keys.build_regex(SEPARATOR, "")
+            )
+        }),
     };
     format!(r"(?s-u)\A(?:(?:{CRI_PREFIX})?{plain}|{DOCKER_PREFIX}{wrapped})")
+}
+
+/// Matches `value` without quotes, up to the end of its pair. `None` if it needs quotes.
+pub(crate) fn build_unquoted_regex(value: &str) -> Option<String> {
+    let needs_quotes =
+        value.is_empty() || value.contains(|character| character <= ' ' || character == '"');
+    (!needs_quotes).then(|| format!(r"(?u:{})(?:[\x00- ]|\\[nrt]|\z)", regex::escape(value)))
 }
 
 /// The first matches the lines that start and end as a JSON object does. Of those, the second matches a Docker

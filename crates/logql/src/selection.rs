@@ -11,7 +11,7 @@ mod wider_filter;
 pub use entries::{Entry, LineLabels};
 pub use wider_filter::WiderFilter;
 
-use crate::parsers::{Keys, build_key_regex, build_object_regexes, sanitize_name};
+use crate::parsers::{Keys, build_object_regexes, sanitize_name};
 use crate::re2::compile_regex;
 use crate::syntax::{Format, LabelFilter, LogQuery, Parser, Stage, TemplatePart, TextPattern};
 use crate::{Result, refuse};
@@ -261,11 +261,11 @@ impl Selection {
         let name = (label.strip_suffix(PARSED_SUFFIX))
             .filter(|name| self.is_reserved(name))
             .unwrap_or(label);
-        let (mut found_field, mut key_regexes) = (None, Vec::new());
+        let (mut found_field, mut parsers) = (None, Vec::new());
         for parser in self.list_parsers() {
             let mut extractions = parser.extractions.iter();
             let (keys, field) = match extractions.find(|(extracted, _)| extracted == name) {
-                Some((_, path)) => (Keys::Path(path), path.join(".")),
+                Some((_, path)) => (Keys::Path(path.clone()), path.join(".")),
                 None if !parser.extractions.is_empty() => continue,
                 // Its key may start with any symbol or with a digit, and the fields of those differ.
                 None if name.starts_with('_') => {
@@ -273,19 +273,16 @@ impl Selection {
                         "the parsed label `{name}`: name its key, as in `| json level=\"[\\\"@l\\\"]\"`"
                     ));
                 }
-                None => (Keys::Label(name), name.to_owned()),
+                None => (Keys::Label(name.to_owned()), name.to_owned()),
             };
             if *found_field.get_or_insert_with(|| field.clone()) != field {
                 return refuse(format!(
                     "two parsers that extract `{name}` from different keys"
                 ));
             }
-            key_regexes.push(build_key_regex(parser.format, &keys));
+            parsers.push((parser.format, keys));
         }
-        Ok(found_field.map(|field| LabelSource {
-            guard: Condition::Syntax(key_regexes.join("|")),
-            ..LabelSource::from_field(&format!(".{field}"))
-        }))
+        Ok(found_field.map(|field| LabelSource::from_parsers(&field, parsers)))
     }
 
     /// The names of all labels that tell series apart. `None` if a parser extracts unknown ones.

@@ -176,6 +176,29 @@ test("parsers read inside Docker's and CRI's envelopes", async () => {
   }
 });
 
+async function findPairs(matcher) {
+  const { data } = await callApi("query_range", {
+    query: `{service_name="text"} | logfmt | ${matcher}`,
+    start: START / 1000 - 120,
+    end: WINDOW.start,
+  });
+  return data.result.map(({ stream }) => stream.code);
+}
+
+test("in free text, a logfmt value keeps its punctuation", async () => {
+  const lines = ["[a=1 code=7] done", "done code=7"].map(
+    (text) => `${formatTime(START - 90_000)} INFO ${text}\n`,
+  );
+  cluster.appendBytes("web", lines.join(""), "text.log");
+  assert.deepEqual(await findPairs('code="7"'), ["7"]);
+  assert.deepEqual(await findPairs('code="7]"'), ["7]"]);
+  assert.deepEqual(await findPairs('code!="7"'), ["7]"]);
+});
+
+test("known issue: a regex does not see the punctuation of a logfmt value", async () => {
+  assert.notDeepEqual(await findPairs('code=~"7"'), ["7"]);
+});
+
 test("Perses's client reads lines, series and labels", async () => {
   const options = { datasourceUrl: cluster.url.origin, headers: getHeaders(cluster.url) };
   const [start, end] = [`${START / 1000}`, `${END / 1000}`];

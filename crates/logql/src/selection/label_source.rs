@@ -1,8 +1,9 @@
 //! The field behind a label, and the conditions on its value.
 
 use super::condition::Condition;
+use crate::parsers::{Keys, build_key_regex, build_unquoted_regex};
 use crate::re2::compile_regex;
-use crate::syntax::{Comparison, Matcher, Quantity, TextPattern};
+use crate::syntax::{Comparison, Format, Matcher, Quantity, TextPattern};
 use crate::{Result, refuse};
 use insitu_query::Level;
 use insitu_query::filter::Target;
@@ -22,6 +23,8 @@ pub(crate) struct LabelSource {
     pub guard: Condition,
     /// The value where the label is absent.
     pub default: &'static str,
+    /// Those that extract the label, each with its keys.
+    pub parsers: Vec<(Format, Keys)>,
 }
 
 impl LabelSource {
@@ -30,6 +33,36 @@ impl LabelSource {
             field: field.to_owned(),
             guard: Condition::TRUE,
             default: "",
+            parsers: Vec::new(),
+        }
+    }
+
+    /// The label that `parsers` extract from the logged `field`.
+    pub fn from_parsers(field: &str, parsers: Vec<(Format, Keys)>) -> LabelSource {
+        LabelSource {
+            guard: test_keys(&parsers, ""),
+            parsers,
+            ..LabelSource::from_field(&format!(".{field}"))
+        }
+    }
+
+    /// Passes the events whose label is `value`, given the test that the field is. In free text, an agent's field ends
+    /// before punctuation that `logfmt` keeps, as in `[id=7]`. So the line decides for a value without quotes.
+    fn test_literal(&self, value: &str, is_field_equal: Condition) -> Condition {
+        let mut logfmt_parsers = self.parsers.clone();
+        logfmt_parsers.retain(|(format, _)| *format == Format::Logfmt);
+        let Some(unquoted) = build_unquoted_regex(value).filter(|_| !logfmt_parsers.is_empty())
+        else {
+            return is_field_equal & self.guard.clone();
+        };
+        let passes = is_field_equal & test_keys(&self.parsers, &format!(r#"(?:\\?"|{unquoted})"#));
+        let is_plain = value.ends_with(char::is_alphanumeric)
+            && value
+                .chars()
+                .all(|character| character.is_alphanumeric() || "_-./".contains(character));
+        match is_plain {
+            true => passes,
+            false => passes | test_keys(&logfmt_parsers, &unquoted),
         }
     }
 
@@ -76,9 +109,10 @@ impl LabelSource {
                 self.build_index_test(value) & self.test_regex(&test.get_regex())
             }
         };
-        let condition = match test.matches(self.default) {
-            true => passes | !self.test_presence(),
-            false => passes & self.guard.clone(),
+        let condition = match (test.matches(self.default), &matcher.pattern) {
+            (true, _) => passes | !self.test_presence(),
+            (false, TextPattern::Literal(value)) => self.test_literal(value, passes),
+            (false, TextPattern::Regex(_)) => passes & self.guard.clone(),
         };
         Ok(condition.negate_if(matcher.is_negated))
     }
@@ -138,6 +172,13 @@ impl LabelSource {
         let passes = in_range | is_plain_zero | !self.test_syntax(quantity);
         Ok(self.test_field_presence() & passes & self.guard.clone())
     }
+}
+
+fn test_keys(parsers: &[(Format, Keys)], pair_value: &str) -> Condition {
+    let regexes = parsers
+        .iter()
+        .map(|(format, keys)| build_key_regex(*format, keys, pair_value));
+    Condition::Syntax(Vec::from_iter(regexes).join("|"))
 }
 
 /// A matcher's test of a whole value, before its negation.
