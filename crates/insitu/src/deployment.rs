@@ -91,6 +91,9 @@ struct UserRecord {
     /// The record predates a restore, so it counts only once `restored` is deleted.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     may_be_outdated: bool,
+    /// The prefix of the people for whom the user's server signs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    delegation: Option<String>,
 }
 
 /// The directory, locked against other commands. Changes to `inventory` and `revocations` take effect in
@@ -224,10 +227,12 @@ impl Deployment {
                 // After a restore, only a user that was added since then has a credential that is known to be current.
                 && (!is_restored || records.get(&credential.identity.name).is_some_and(|record| !record.may_be_outdated))
             {
-                let groups = credential.get_groups();
+                let (groups, delegation) =
+                    (credential.get_groups(), credential.get_delegation_prefix());
                 records.insert(
                     credential.identity.name,
                     UserRecord {
+                        delegation,
                         groups,
                         may_be_outdated: false,
                     },
@@ -532,6 +537,11 @@ impl Deployment {
         Ok(None)
     }
 
+    /// The prefix in the delegation of the user's last credential.
+    pub fn read_user_delegation(&self, name: &str) -> anyhow::Result<Option<String>> {
+        Ok((self.read_user_records()?.remove(name)).and_then(|record| record.delegation))
+    }
+
     /// Whether the directory has the user's files or record.
     pub fn has_user(&self, name: &str) -> anyhow::Result<bool> {
         Ok(self.get_user_directory(name).try_exists()?
@@ -564,8 +574,10 @@ impl Deployment {
         name: &str,
         expiry: Micros,
         groups: Option<&[String]>,
+        delegation: Option<String>,
     ) -> anyhow::Result<()> {
         let record = UserRecord {
+            delegation,
             groups: groups.map(<[String]>::to_vec),
             may_be_outdated: false,
         };
@@ -579,12 +591,15 @@ impl Deployment {
         record: UserRecord,
     ) -> anyhow::Result<()> {
         let directory = self.get_user_directory(name);
-        let credential = self.authority.issue_limited_credential(
+        let mut credential = self.authority.issue_limited_credential(
             name,
             expiry,
             self.get_grant_number(name),
             record.groups.as_deref(),
         )?;
+        if let Some(prefix) = &record.delegation {
+            credential = self.authority.add_delegation(credential, prefix);
+        }
         write_client_config(&directory, CREDENTIAL_FILE_NAME)?;
         self.link_inventory(&directory)?;
         let mut records = self.read_user_records()?;
@@ -660,6 +675,7 @@ impl Deployment {
                 UserRecord {
                     groups,
                     may_be_outdated,
+                    delegation: self.read_user_delegation(FIRST_USER)?,
                 },
             )?;
             if may_be_outdated {

@@ -116,6 +116,7 @@ impl Verifier for LocalTrust {
     ) -> Result<VerifiedRequest, TrustError> {
         Ok(VerifiedRequest {
             user: USER.into(),
+            delegated: None,
             groups: None,
             expiry: now + insitu_query::time::MINUTE,
             payload: signed_request.to_vec(),

@@ -2,13 +2,14 @@
 
 use crate::commands::{QUERY_COMMANDS, QueryCommand};
 use crate::error::ApiError;
+use crate::guard::Caller;
 use axum::body::{Body, Bytes};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{DefaultBodyLimit, Query, State};
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use futures::{StreamExt, stream};
 use insitu_client::arguments::{ArgumentError, CancelArguments, parse_parameters};
 use insitu_client::{CancellationToken, Client, run_query};
@@ -58,13 +59,21 @@ async fn decode_event(text: Bytes) -> Json<Value> {
     )
 }
 
-/// Says whether the queries read a saved result, and of which window.
-async fn describe_source(State(client): State<Client>) -> Json<Value> {
+/// Says whether the queries read a saved result, and of which window, and who has signed in.
+async fn describe_source(
+    State(client): State<Client>,
+    Extension(caller): Extension<Caller>,
+) -> Json<Value> {
     let saved = client.get_saved_scope().map(|scope| {
         let [since, until] = [scope.window.since.max(0), scope.window.until].map(format_utc);
         json!({ "since": since.to_string(), "until": until.to_string() })
     });
-    Json(json!({ "saved": saved }))
+    let mut source = json!({ "saved": saved });
+    if let Some((user, person)) = caller.person {
+        source["person"] =
+            json!({ "user": user, "name": person.display_name, "groups": person.groups });
+    }
+    Json(source)
 }
 
 async fn cancel_query(

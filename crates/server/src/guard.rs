@@ -1,24 +1,45 @@
-//! Decides which HTTP requests may use the user's credentials.
+//! Decides which HTTP requests may run queries, and as whom.
 
 use crate::error::ApiError;
+use crate::sign_in::{ID_TOKEN_HEADER, SignIn};
+use axum::Router;
 use axum::extract::{Request, State};
 use axum::http::header::{
-    AUTHORIZATION, CONTENT_SECURITY_POLICY, HOST, ORIGIN, REFERRER_POLICY, X_CONTENT_TYPE_OPTIONS,
+    AUTHORIZATION, CACHE_CONTROL, CONTENT_SECURITY_POLICY, HOST, ORIGIN, REFERRER_POLICY,
+    X_CONTENT_TYPE_OPTIONS,
 };
 use axum::http::uri::Authority;
-use axum::http::{HeaderValue, StatusCode, Uri};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, Uri};
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
+use insitu_client::Client;
+use insitu_trust::Person;
 use std::net::IpAddr;
 use std::sync::Arc;
 use subtle::ConstantTimeEq;
+use tower_service::Service;
 
 /// The page may load and contact only its own origin, and runs no inline script.
 const POLICY: &str =
     "default-src 'self'; img-src 'self' data:; base-uri 'none'; frame-ancestors 'none'";
+/// Marks a 401 that the page resolves by loading again.
+const SIGN_IN_HEADER: &str = "insitu-sign-in";
+
+/// Who has made an API call. Each handler finds it in the request's extensions.
+#[derive(Clone)]
+pub(crate) struct Caller {
+    pub client: Client,
+    /// With their user name. `None` is a holder of the token.
+    pub person: Option<(String, Person)>,
+    /// Whether the caller may see what the server's own queries have found.
+    pub has_server_access: bool,
+}
 
 pub(crate) struct Access {
-    pub token: String,
+    /// Has the server's own access.
+    pub client: Client,
+    pub token: Option<String>,
+    pub sign_in: Option<Arc<SignIn>>,
     pub host_names: Vec<String>,
     pub scheme: &'static str,
 }
@@ -28,6 +49,42 @@ impl Access {
         self.host_names
             .iter()
             .any(|name| name.eq_ignore_ascii_case(host))
+    }
+
+    /// A person outranks the token, whose access may be wider.
+    async fn authenticate_caller(&self, headers: &HeaderMap) -> Result<Caller, ApiError> {
+        let bearer_token = (headers.get(AUTHORIZATION))
+            .and_then(|value| value.to_str().ok()?.split_once(' '))
+            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+            .map(|(_, token)| token.trim());
+        let has_token = (bearer_token.zip(self.token.as_ref()))
+            .is_some_and(|(token, expected)| token.as_bytes().ct_eq(expected.as_bytes()).into());
+        if let Some(sign_in) = &self.sign_in {
+            if let Some(id_token) = headers.get(ID_TOKEN_HEADER) {
+                let id_token = id_token.to_str().unwrap_or_default();
+                let access_token = bearer_token.filter(|_| !has_token);
+                return sign_in.verify_forwarded_token(id_token, access_token).await;
+            }
+            if let Some(caller) = sign_in.find_session(headers)? {
+                return Ok(caller);
+            }
+        }
+        if has_token {
+            return Ok(Caller {
+                client: self.client.clone(),
+                person: None,
+                has_server_access: true,
+            });
+        }
+        let message = match self.sign_in {
+            Some(_) => {
+                "not signed in: open the server's page in a browser, or send `Authorization: Bearer TOKEN` if it has a --token"
+            }
+            None => {
+                "missing or wrong token: open the URL that `insitu serve` printed, or send `Authorization: Bearer TOKEN`"
+            }
+        };
+        Err(ApiError::new(StatusCode::UNAUTHORIZED, message))
     }
 }
 
@@ -75,22 +132,20 @@ pub(crate) async fn check_host_and_origin(
     Ok(response)
 }
 
-pub(crate) async fn check_token(
-    State(access): State<Arc<Access>>,
-    request: Request,
-    next: Next,
-) -> Result<Response, ApiError> {
-    let header = request
-        .headers()
-        .get(AUTHORIZATION)
-        .and_then(|value| value.to_str().ok()?.split_once(' '));
-    let is_valid = header.is_some_and(|(scheme, token)| {
-        scheme.eq_ignore_ascii_case("bearer")
-            && bool::from(token.trim().as_bytes().ct_eq(access.token.as_bytes()))
-    });
-    if !is_valid {
-        let message = "missing or wrong token: open the URL that `insitu serve` printed, or send `Authorization: Bearer TOKEN`";
-        return Err(ApiError::new(StatusCode::UNAUTHORIZED, message));
-    }
-    Ok(next.run(request).await)
+/// Runs `request` on the routes of `api`, whose only client is thus the caller's.
+pub(crate) async fn call_api(
+    State((access, api)): State<(Arc<Access>, Router<Client>)>,
+    mut request: Request,
+) -> Result<Response, Response> {
+    let caller = access.authenticate_caller(request.headers()).await;
+    let caller = caller.map_err(|error| {
+        let can_sign_in = access.sign_in.is_some() && error.status == StatusCode::UNAUTHORIZED;
+        (can_sign_in.then_some([(SIGN_IN_HEADER, "required")]), error).into_response()
+    })?;
+    let mut api = api.with_state(caller.client.clone());
+    request.extensions_mut().insert(caller);
+    let Ok(mut response) = api.call(request).await;
+    // A proxy must not give one caller's result to another.
+    (response.headers_mut()).insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    Ok(response)
 }

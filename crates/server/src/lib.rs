@@ -1,7 +1,8 @@
-//! `insitu serve`: the web UI, a streaming HTTP API and the query APIs of Jaeger and Loki, over one user's [`Client`].
+//! `insitu serve`: the web UI, a streaming HTTP API and the query APIs of Jaeger and Loki, over one [`Client`].
 //!
 //! A request passes `guard`, becomes a cluster request in `api`, `jaeger` or `loki`, and its records stream back.
 //! The page in `ui/` is a client of `api` like any other. docs/reference/http-api.md has the endpoints.
+//! With `sign_in`, `guard` gives each request a client that signs as its person.
 //! `rules` holds the saved queries, and `alerts` evaluates those that have an alert.
 
 mod alerts;
@@ -11,6 +12,7 @@ mod commands;
 mod csv;
 mod error;
 mod guard;
+mod http_client;
 mod jaeger;
 mod loki;
 mod mcp;
@@ -18,17 +20,22 @@ mod openapi;
 mod results;
 mod rules;
 mod rules_api;
+mod sign_in;
+mod tls;
 
 pub use alerts::{Alertmanager, AlertmanagerError};
 pub use loki::LokiConfig;
 pub use mcp::serve_mcp;
 pub use rules::RulesFile;
+pub use sign_in::SignInArguments;
 
+use axum::handler::Handler;
 use axum::middleware::from_fn_with_state;
 use axum_server::accept::NoDelayAcceptor;
-use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
+use axum_server::tls_rustls::RustlsAcceptor;
 use insitu_client::Client;
 use parking_lot::Mutex;
+use sign_in::SignIn;
 use std::io::{self, Write};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
@@ -39,7 +46,7 @@ const MIN_TOKEN_LENGTH: usize = 16;
 
 pub struct ServerConfig {
     pub listen: SocketAddr,
-    /// `None` generates one.
+    /// `None` generates one, unless there is `sign_in`.
     pub token: Option<String>,
     /// The PEM files of the certificate chain and of its key.
     pub tls: Option<(PathBuf, PathBuf)>,
@@ -47,9 +54,10 @@ pub struct ServerConfig {
     pub host_names: Vec<String>,
     pub rules: Option<RulesFile>,
     pub alertmanagers: Vec<Alertmanager>,
-    /// The URL under which people reach the page, for the links of alerts. `None` is the server's own.
+    /// The URL under which people reach the page, for sign-in and the links of alerts. `None` is the server's own.
     pub external_url: Option<String>,
     pub loki: LokiConfig,
+    pub sign_in: Option<SignInArguments>,
 }
 
 impl Default for ServerConfig {
@@ -64,6 +72,7 @@ impl Default for ServerConfig {
             alertmanagers: Vec::new(),
             external_url: None,
             loki: LokiConfig::default(),
+            sign_in: None,
         }
     }
 }
@@ -78,39 +87,38 @@ pub enum ServerError {
     InvalidToken,
     #[error("cannot load --tls-certificate and --tls-key")]
     Tls(#[source] io::Error),
+    #[error("{0}")]
+    SignIn(String),
     #[error("cannot listen on {0}")]
     Listen(SocketAddr, #[source] io::Error),
 }
 
 pub struct Server {
     listener: std::net::TcpListener,
-    address: SocketAddr,
-    tls: Option<RustlsConfig>,
+    /// Without a final slash, like `base_url`.
+    origin: String,
+    tls: Option<tls::TlsFiles>,
     access: Arc<guard::Access>,
     rules: Option<RulesFile>,
     alertmanagers: Vec<Alertmanager>,
-    external_url: Option<String>,
+    base_url: String,
     loki: LokiConfig,
 }
 
 impl Server {
-    pub async fn bind(config: ServerConfig) -> Result<Server, ServerError> {
+    pub async fn bind(config: ServerConfig, client: Client) -> Result<Server, ServerError> {
         let tls = match config.tls {
-            Some((chain, key)) => Some(
-                RustlsConfig::from_pem_file(chain, key)
-                    .await
-                    .map_err(ServerError::Tls)?,
-            ),
+            Some(paths) => Some(tls::TlsFiles::load(paths).await.map_err(ServerError::Tls)?),
             None if config.listen.ip().is_loopback() => None,
             None => return Err(ServerError::TlsRequired(config.listen)),
         };
-        let token = config
-            .token
-            .unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
-        if token.len() < MIN_TOKEN_LENGTH
-            || !token
-                .bytes()
-                .all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte))
+        let generate_token = || format!("{:032x}", rand::random::<u128>());
+        let token = (config.token).or_else(|| config.sign_in.is_none().then(generate_token));
+        if let Some(token) = &token
+            && (token.len() < MIN_TOKEN_LENGTH
+                || !token
+                    .bytes()
+                    .all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte)))
         {
             return Err(ServerError::InvalidToken);
         }
@@ -122,17 +130,30 @@ impl Server {
             .await
             .map_err(|error| ServerError::Listen(config.listen, error))?;
         let scheme = if tls.is_some() { "https" } else { "http" };
+        let mut host_names = config.host_names;
+        let origin = match host_names.first() {
+            Some(name) => format!("{scheme}://{name}:{}", address.port()),
+            None => format!("{scheme}://{address}"),
+        };
+        let base_url = config.external_url.as_ref().unwrap_or(&origin);
+        let base_url = base_url.trim_end_matches('/').to_owned();
+        let sign_in = (config.sign_in).map(|it| SignIn::new(it, &base_url, client.clone()));
+        let sign_in = sign_in.transpose().map_err(ServerError::SignIn)?;
+        let public_name = sign_in.as_ref().and_then(|it| it.get_base_url().host_str());
+        host_names.extend(public_name.map(String::from));
         Ok(Server {
             listener,
-            address,
+            origin,
             tls,
             rules: config.rules,
             alertmanagers: config.alertmanagers,
-            external_url: config.external_url,
+            base_url,
             loki: config.loki,
             access: Arc::new(guard::Access {
+                client,
                 token,
-                host_names: config.host_names,
+                sign_in: sign_in.map(Arc::new),
+                host_names,
                 scheme,
             }),
         })
@@ -140,22 +161,17 @@ impl Server {
 
     /// The page's URL. The token is in its fragment, which a browser sends to no server.
     pub fn get_url(&self) -> String {
-        format!("{}/#token={}", self.format_origin(), self.access.token)
+        match (&self.access.token, &self.access.sign_in) {
+            (Some(token), None) => format!("{}/#token={token}", self.origin),
+            _ => format!("{}/", self.origin),
+        }
     }
 
-    fn format_origin(&self) -> String {
-        let name = self.access.host_names.first();
-        let named = name.map(|name| format!("{name}:{}", self.address.port()));
-        let authority = named.unwrap_or_else(|| self.address.to_string());
-        format!("{}://{authority}", self.access.scheme)
-    }
-
-    pub async fn run(self, client: Client) -> io::Result<()> {
-        let base_url = (self.external_url.clone()).unwrap_or_else(|| self.format_origin());
+    pub async fn run(self) -> io::Result<()> {
         let context = Arc::new(alerts::AlertContext {
-            client: client.clone(),
+            client: self.access.client.clone(),
             alertmanagers: self.alertmanagers.into_iter().map(Arc::new).collect(),
-            base_url: base_url.trim_end_matches('/').to_owned(),
+            base_url: self.base_url,
         });
         let rules = Arc::new(Mutex::new(rules::Rules::default()));
         let _watcher = self.rules.map(|file| {
@@ -163,25 +179,33 @@ impl Server {
             let watch = rules::watch_file(file, rules.clone(), context.clone());
             AbortOnDropHandle::new(tokio::spawn(watch))
         });
-        let service = (api::create_router()
+        let api = api::create_router()
             .merge(jaeger::create_router())
             .merge(loki::create_router(self.loki))
-            .merge(rules_api::create_router(rules, context))
-            .with_state(client))
-        .route_layer(from_fn_with_state(self.access.clone(), guard::check_token))
-        .merge(assets::create_router())
-        .layer(from_fn_with_state(
-            self.access,
-            guard::check_host_and_origin,
-        ))
-        .into_make_service();
+            .merge(rules_api::create_router(rules, context));
+        let mut pages = assets::create_router();
+        if let Some(sign_in) = &self.access.sign_in {
+            tokio::spawn(sign_in.clone().check_provider());
+            pages = pages
+                .route_layer(from_fn_with_state(
+                    sign_in.clone(),
+                    sign_in::redirect_to_sign_in,
+                ))
+                .merge(sign_in::create_router(sign_in.clone()));
+        }
+        let service = pages
+            .fallback_service(guard::call_api.with_state((self.access.clone(), api)))
+            .layer(from_fn_with_state(
+                self.access,
+                guard::check_host_and_origin,
+            ))
+            .into_make_service();
         let server = axum_server::from_tcp(self.listener)?;
         match self.tls {
             Some(tls) => {
-                server
-                    .acceptor(RustlsAcceptor::new(tls).acceptor(NoDelayAcceptor))
-                    .serve(service)
-                    .await
+                let acceptor = RustlsAcceptor::new(tls.config.clone()).acceptor(NoDelayAcceptor);
+                let _watcher = AbortOnDropHandle::new(tokio::spawn(tls.watch_files()));
+                server.acceptor(acceptor).serve(service).await
             }
             None => server.acceptor(NoDelayAcceptor).serve(service).await,
         }

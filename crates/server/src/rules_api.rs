@@ -3,13 +3,14 @@
 use crate::alerts::{AlertContext, AlertState};
 use crate::api::{Parameters, stream_query};
 use crate::error::ApiError;
+use crate::guard::Caller;
 use crate::rules::Rules;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use insitu_client::Client;
 use insitu_client::saved_queries::{AlertRule, SavedQuery, find_query};
 use insitu_query::time::{SECOND, format_duration, format_utc};
@@ -39,13 +40,18 @@ pub(crate) fn create_router(
         .route("/api/v1/saved", get(list_queries))
         .route("/api/v1/run", get(run_saved_query))
         .route("/metrics", get(export_metrics))
-        .with_state(RulesState { rules, context })
+        .layer(Extension(RulesState { rules, context }))
 }
 
-async fn list_queries(State(state): State<RulesState>) -> Json<Value> {
+/// An alert's counts and groups come from all logs that the server can read.
+async fn list_queries(
+    Extension(state): Extension<RulesState>,
+    Extension(caller): Extension<Caller>,
+) -> Json<Value> {
     let rules = state.rules.lock();
     let describe_query = |query: &SavedQuery| {
         let alert = query.alert.as_ref().zip(rules.alerts.get(&query.name));
+        let alert = alert.filter(|_| caller.has_server_access);
         json!({
             "name": query.name,
             "description": query.description,
@@ -78,7 +84,8 @@ fn describe_alert(rule: &AlertRule, state: &AlertState) -> Value {
 }
 
 async fn run_saved_query(
-    State(state): State<RulesState>,
+    State(client): State<Client>,
+    Extension(state): Extension<RulesState>,
     parameters: Parameters,
 ) -> Result<Response, ApiError> {
     let Query(mut parameters) = parameters?;
@@ -86,11 +93,9 @@ async fn run_saved_query(
     let (_, name) = name.ok_or_else(|| ApiError::bad_request("the parameter `name` is missing"))?;
     let query = find_query(&state.rules.lock().queries, &name).cloned();
     let query = query.map_err(|error| ApiError::new(StatusCode::NOT_FOUND, error))?;
-    stream_query(
-        state.context.client.clone(),
-        parameters,
-        move |overrides, now| query.override_parameters(overrides).build_query(now),
-    )
+    stream_query(client, parameters, move |overrides, now| {
+        query.override_parameters(overrides).build_query(now)
+    })
     .await
 }
 
@@ -99,7 +104,14 @@ fn escape_label(value: &str) -> String {
     (value.replace('\\', "\\\\").replace('"', "\\\"")).replace('\n', "\\n")
 }
 
-async fn export_metrics(State(state): State<RulesState>) -> Result<impl IntoResponse, ApiError> {
+async fn export_metrics(
+    Extension(state): Extension<RulesState>,
+    Extension(caller): Extension<Caller>,
+) -> Result<impl IntoResponse, ApiError> {
+    if !caller.has_server_access {
+        let message = "the metrics of alerts need all access groups of the server";
+        return Err(ApiError::new(StatusCode::FORBIDDEN, message));
+    }
     let mut registry = Registry::with_prefix("insitu");
     let gauges = [
         (

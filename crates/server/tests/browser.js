@@ -15,7 +15,7 @@ export const PHONE = { width: 390, height: 844 };
 export const getTraceId = (index) => `${index + 1000}`.repeat(8);
 export const repeat = (count, create) => Array.from({ length: count }, (_, index) => create(index)).flat();
 
-const parseRecords = (text) =>
+export const parseRecords = (text) =>
   text
     .trim()
     .split("\n")
@@ -25,6 +25,12 @@ const parseRecords = (text) =>
 export function createEvent(seconds, level, msg, fields) {
   const time = new Date(Date.parse(WINDOW.since) + seconds * 1000).toISOString();
   return { time, level, msg, ...fields };
+}
+
+export function launchBrowser() {
+  const executablePath =
+    process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+  return chromium.launch({ executablePath });
 }
 
 /** Returns an object whose `cluster`, `browser` and `page` exist once the tests run. */
@@ -67,9 +73,7 @@ export function setUpUi(source, window = WINDOW, serverEnvironment = {}) {
   };
   before(async () => {
     ui.cluster = await startCluster(source, serverEnvironment);
-    const executablePath =
-      process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-    ui.browser = await chromium.launch({ executablePath });
+    ui.browser = await launchBrowser();
     const permissions = ["clipboard-read", "clipboard-write"];
     ui.page = await ui.browser.newPage({ viewport: DESKTOP, timezoneId: "America/Chicago", permissions });
     ui.page.on("pageerror", (error) => pageErrors.push(error));

@@ -20,16 +20,19 @@ export function runCommand(...commandArguments) {
 }
 
 /** Returns the process and the line that it prints once it is ready. */
-async function startCommand(environment, ...commandArguments) {
+export async function startCommand(environment, ...commandArguments) {
   const env = { ...process.env, ...environment };
-  const child = spawn(BINARY, commandArguments, { env, stdio: ["ignore", "pipe", "inherit"] });
+  const child = spawn(environment.INSITU_BINARY ?? BINARY, commandArguments, {
+    env,
+    stdio: ["ignore", "pipe", "inherit"],
+  });
   for await (const line of createInterface(child.stdout)) {
     if (line.startsWith("ready")) return { child, line };
   }
   throw new Error(`insitu ${commandArguments[0]} exited before it was ready`);
 }
 
-async function stopCommand({ child }) {
+export async function stopCommand({ child }) {
   if (child.kill()) await once(child, "exit");
 }
 

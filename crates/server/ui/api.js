@@ -1,4 +1,4 @@
-// Calls the HTTP API with the token that `insitu serve` printed.
+// Calls the HTTP API with the token that `insitu serve` printed, or within the session of a sign-in.
 
 import { replaceFlags } from "./notices.js";
 import { encodeParameters } from "./url.js";
@@ -19,6 +19,13 @@ const TRACE_OPTIONS = {
 const SERVER_STOPPED =
   "The server does not answer. Check that `insitu serve` is still running, then search again.";
 
+let hasUnsentInput = false;
+
+/** @param {boolean} value Whether the form has input that the page's URL lacks. */
+export function setUnsentInput(value) {
+  hasUnsentInput = value;
+}
+
 /** Moves the token from the URL's fragment to this origin's storage, so that the URL can be shared. */
 export function storeToken() {
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
@@ -26,6 +33,16 @@ export function storeToken() {
     localStorage.setItem(TOKEN_KEY, token);
     history.replaceState(null, "", location.pathname + location.search);
   }
+}
+
+/** Keeps a token from before sign-in was set up from taking over once the session ends. */
+export function removeToken() {
+  localStorage.removeItem(TOKEN_KEY);
+}
+
+export async function signOut() {
+  const response = await fetch("auth/sign-out", { method: "POST" }).catch(explainNetworkError);
+  location.assign((await response.json()).url);
 }
 
 /**
@@ -52,6 +69,11 @@ export async function callApi(command, parameters, options) {
     explainNetworkError,
   );
   if (response.ok) return response;
+  if (response.headers.has("Insitu-Sign-In")) {
+    // The server answers the page's URL with a sign-in, which returns to it. That would lose a query that is being typed.
+    if (!hasUnsentInput) location.reload();
+    throw new Error("The session has ended. The next search signs you in again.");
+  }
   // Any other body comes from a proxy in front of the server.
   const isJson = response.headers.get("Content-Type") === "application/json";
   const message = isJson ? (await response.json()).error : SERVER_STOPPED;
@@ -108,7 +130,11 @@ export async function* streamRecords(command, parameters, signal) {
       partialLine = lines.pop() ?? "";
       const records = lines.map((line) => JSON.parse(line));
       yield records.filter((record) => record.type !== "error");
-      if (records.at(-1)?.type === "error") throw new Error(records.at(-1).error);
+      if (records.at(-1)?.type === "error") {
+        // If the session has ended during the query, this starts a new one.
+        await fetchJson("source", signal);
+        throw new Error(records.at(-1).error);
+      }
     }
   } finally {
     // Ends the query if the caller needs no further records. A failed stream rejects with the error that was thrown above.

@@ -1,7 +1,7 @@
 // Shows the screen that the page's URL asks for.
 
-import { fetchJson, storeToken } from "./api.js";
-import { createElement, getElement, showError } from "./dom.js";
+import { fetchJson, removeToken, setUnsentInput, signOut, storeToken } from "./api.js";
+import { createButton, createElement, getElement, showError } from "./dom.js";
 import { showFleet } from "./fleet.js";
 import { fillForm, setUpForm } from "./form.js";
 import { formatTime } from "./format.js";
@@ -16,6 +16,15 @@ import { createLink, formatUrl, NO_SELECTION, readUrl } from "./url.js";
 
 let controller = new AbortController();
 
+/** @param {{user: string, name: string, groups: string[] | null}} person */
+function showPerson({ user, name, groups }) {
+  removeToken();
+  const element = getElement("person");
+  element.title = `${user}, with ${groups ? `the access groups ${groups.join(", ")}` : "all access groups"}`;
+  element.replaceChildren(`${name} `, createButton("Sign out", signOut));
+  element.hidden = false;
+}
+
 /**
  * Names the saved result that the server reads instead of a cluster, if any, and returns its window.
  * @param {AbortSignal} signal
@@ -23,7 +32,8 @@ let controller = new AbortController();
  */
 async function showSource(signal) {
   // The screen's own request reports what is wrong with the token or the server.
-  const { saved } = await fetchJson("source", signal).catch(() => ({}));
+  const { saved, person } = await fetchJson("source", signal).catch(() => ({}));
+  if (person) showPerson(person);
   if (!saved) return undefined;
   document.body.classList.add("saved-source");
   getElement("source").textContent =
@@ -52,6 +62,7 @@ async function showPage() {
   const { view, query } = parameters;
   const screen = view === "fleet" ? "fleet" : query || view === "graph" ? "result" : "start";
   fillForm(parameters);
+  setUnsentInput(false);
   for (const element of document.querySelectorAll("[data-output]")) element.replaceChildren();
   for (const id of ["fleet", "result", "start"]) getElement(id).hidden = id !== screen;
   document.title = query ? `${query} · insitu` : "insitu";
@@ -70,6 +81,7 @@ async function showPage() {
 }
 
 setUpForm();
+getElement("query-form").addEventListener("input", () => setUnsentInput(true), { capture: true });
 showExamples();
 // A change of the fragment alone, as by the token's URL in an open tab, fires this event too.
 window.onpopstate = () => showPage().catch(showError);

@@ -1,6 +1,7 @@
 //! The cluster's certificate authority. Its key stays on the operator's machine.
 
 use crate::credential::{CERTIFICATE_TAG, PRIVATE_KEY_TAG, PemBlocks, encode_pem};
+use crate::delegation::Delegation;
 use crate::files::parse_file;
 use crate::request::Grant;
 use crate::signature::{Purpose, parse_private_key, sign_value};
@@ -130,6 +131,19 @@ impl Authority {
             self.certificate.clone(),
             Some(grant),
         )
+    }
+
+    /// Lets a user's `credential` also sign for people, whose user names start with `prefix` and a colon.
+    #[must_use]
+    pub fn add_delegation(&self, mut credential: Credential, prefix: &str) -> Credential {
+        let public_key = credential.identity.key;
+        let delegation = Delegation { public_key, prefix };
+        credential.delegation = Some(sign_value(
+            Purpose::Delegation,
+            &delegation,
+            &self.signing_key,
+        ));
+        credential
     }
 
     /// Issues a token with a new key, with which machines join `pool` through `registrars` until `expiry`.

@@ -1,7 +1,8 @@
 //! One PEM file with all that a node or a user needs: private key, certificate and the authority's certificate.
 
+use crate::delegation::Delegation;
 use crate::files::parse_file;
-use crate::signature::{PublicKey, parse_private_key};
+use crate::signature::{PublicKey, Purpose, decode_value, parse_private_key};
 use crate::{TrustError, format_time};
 use pem::Pem;
 use ring::signature::{ED25519, KeyPair, UnparsedPublicKey};
@@ -16,6 +17,7 @@ pub const NODE_DNS_NAME: &str = "node.insitu.invalid";
 pub(crate) const PRIVATE_KEY_TAG: &str = "PRIVATE KEY";
 pub(crate) const CERTIFICATE_TAG: &str = "CERTIFICATE";
 const GRANT_TAG: &str = "INSITU USER GRANT";
+const DELEGATION_TAG: &str = "INSITU DELEGATION";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -112,6 +114,8 @@ pub struct Credential {
     pub(crate) authority_key: PublicKey,
     /// Only a user and a token have one.
     pub(crate) grant: Option<Vec<u8>>,
+    /// Only a user that signs for people has one.
+    pub(crate) delegation: Option<Vec<u8>>,
 }
 
 impl Credential {
@@ -131,6 +135,7 @@ impl Credential {
             issuer_certificate: None,
             authority_key,
             grant,
+            delegation: None,
         })
     }
 
@@ -145,6 +150,7 @@ impl Credential {
                 blocks.take_block(GRANT_TAG).ok(),
             )?;
             credential.issuer_certificate = blocks.take_block(CERTIFICATE_TAG).ok();
+            credential.delegation = blocks.take_block(DELEGATION_TAG).ok();
             if credential.identity.role != expected_role {
                 let (role, identity) = (expected_role.as_str(), &credential.identity);
                 return Err(TrustError(format!(
@@ -182,6 +188,13 @@ impl Credential {
         crate::request::decode_groups(self.grant.as_ref()?)
     }
 
+    /// The start of the user names of the people for whom a user may sign.
+    pub fn get_delegation_prefix(&self) -> Option<String> {
+        let delegation: Delegation<'_> =
+            decode_value(Purpose::Delegation, self.delegation.as_ref()?).ok()?;
+        Some(delegation.prefix.to_owned())
+    }
+
     pub fn to_pem(&self) -> String {
         let mut blocks = vec![
             Pem::new(PRIVATE_KEY_TAG, self.private_key.clone()),
@@ -191,6 +204,9 @@ impl Credential {
         let issuer_certificate = self.issuer_certificate.clone();
         blocks.extend(issuer_certificate.map(|der| Pem::new(CERTIFICATE_TAG, der)));
         blocks.extend(self.grant.clone().map(|grant| Pem::new(GRANT_TAG, grant)));
+        blocks.extend(
+            (self.delegation.clone()).map(|delegation| Pem::new(DELEGATION_TAG, delegation)),
+        );
         encode_pem(&blocks)
     }
 }

@@ -5,6 +5,8 @@
 //! compact form of the certificate that travels with every request that a [`UserSigner`] signs. An agent keeps
 //! its credential and the newest inventory in a [`TrustStore`], which is the cluster protocol's [`Verifier`].
 //!
+//! A server whose credential has a delegation signs for each [`Person`] through its [`Delegate`].
+//!
 //! In a fleet with registrars, nodes join pools with a [`JoinToken`], and the list of nodes is a [`Roster`].
 //!
 //! Times are microseconds since the Unix epoch.
@@ -12,6 +14,7 @@
 mod authority;
 pub mod copy_marker;
 mod credential;
+mod delegation;
 mod enrolled;
 mod files;
 mod inventory;
@@ -28,6 +31,7 @@ use std::sync::Arc;
 
 pub use authority::Authority;
 pub use credential::{Credential, Identity, NODE_DNS_NAME, Role};
+pub use delegation::{Delegate, Delegated, MAX_SUBJECT_BYTES, Person, includes_groups};
 pub use enrolled::{CertificateChain, NodeKey};
 pub use files::{Visibility, write_atomically};
 pub use inventory::{Inventory, Node, Revocations, SignedInventory};
@@ -112,14 +116,21 @@ pub struct VerifiedRequest {
     pub user: String,
     /// The access groups whose logs the user may read. `None` is all.
     pub groups: Option<Vec<String>>,
+    /// Present if a server has signed for a person, whose `user` and `groups` these are.
+    pub delegated: Option<Delegated>,
     pub expiry: i64,
     pub payload: Vec<u8>,
 }
 
 /// A user's key.
 pub trait Signer: Send + Sync {
-    /// Adds under 200 bytes to `payload`, since every node receives the result.
+    /// Adds under 200 bytes to `payload`, or about 400 for a person, since every node receives the result.
     fn sign_request(&self, payload: &[u8], expiry: i64) -> Vec<u8>;
+
+    /// Present if the key may also sign for people who have signed in.
+    fn get_delegate(&self) -> Option<Arc<Delegate>> {
+        None
+    }
 }
 
 #[derive(Clone, Debug, thiserror::Error)]

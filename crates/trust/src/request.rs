@@ -1,11 +1,14 @@
 //! Signed, expiring requests. Every agent checks them, so a node cannot start a query in a user's name.
 
+use crate::delegation::{Delegate, verify_delegated_part};
 use crate::signature::{
-    PublicKey, Purpose, decode_value, parse_private_key, sign_value, verify_signature,
+    PublicKey, Purpose, decode_prefix, decode_value, parse_private_key, sign_value,
+    verify_signature,
 };
 use crate::{Credential, Revocations, Signer, TrustError, VerifiedRequest, format_time};
 use ring::signature::Ed25519KeyPair;
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 /// The authority's statement that a key belongs to a user, in a third of a certificate's bytes.
 #[derive(Serialize, Deserialize)]
@@ -23,24 +26,17 @@ pub(crate) fn decode_groups(signed_grant: &[u8]) -> Option<Vec<String>> {
     Some(value.1)
 }
 
-pub(crate) fn verify_grant(
-    signed_grant: &[u8],
-    authority_key: &PublicKey,
-) -> Result<(), TrustError> {
-    let purpose = decode_groups(signed_grant).map_or(Purpose::Grant, |_| Purpose::LimitedGrant);
-    verify_signature(purpose, signed_grant, authority_key)
-}
-
 #[derive(Serialize, Deserialize)]
-struct Request<'a> {
-    signed_grant: &'a [u8],
-    expiry: i64,
-    payload: &'a [u8],
+pub(crate) struct Request<'a> {
+    pub signed_grant: &'a [u8],
+    pub expiry: i64,
+    pub payload: &'a [u8],
 }
 
 pub struct UserSigner {
     key: Ed25519KeyPair,
     signed_grant: Vec<u8>,
+    delegate: Option<Arc<Delegate>>,
 }
 
 impl UserSigner {
@@ -54,6 +50,7 @@ impl UserSigner {
         Ok(UserSigner {
             key: parse_private_key(&credential.private_key)?,
             signed_grant,
+            delegate: Delegate::new(credential)?.map(Arc::new),
         })
     }
 }
@@ -70,17 +67,26 @@ impl Signer for UserSigner {
             &self.key,
         )
     }
+
+    fn get_delegate(&self) -> Option<Arc<Delegate>> {
+        self.delegate.clone()
+    }
 }
 
-/// `verify_grant` checks the authority's signature on a grant, which its caller can cache.
+/// `verify_grant` checks the authority's signature on a grant or a delegation, which its caller can cache.
 pub(crate) fn verify_request(
     signed_request: &[u8],
     revocations: &Revocations,
     now: i64,
-    verify_grant: impl FnOnce(&[u8]) -> Result<(), TrustError>,
+    verify_grant: impl Fn(Purpose, &[u8]) -> Result<(), TrustError>,
 ) -> Result<VerifiedRequest, TrustError> {
-    let request: Request<'_> = decode_value(Purpose::Request, signed_request)?;
-    verify_grant(request.signed_grant)?;
+    let (request, trailing_bytes): (Request<'_>, _) =
+        decode_prefix(Purpose::Request, signed_request)?;
+    let groups = decode_groups(request.signed_grant);
+    let purpose = groups
+        .as_ref()
+        .map_or(Purpose::Grant, |_| Purpose::LimitedGrant);
+    verify_grant(purpose, request.signed_grant)?;
     let grant: Grant<'_> = decode_value(Purpose::Grant, request.signed_grant)?;
     verify_signature(Purpose::Request, signed_request, &grant.public_key)?;
 
@@ -105,12 +111,23 @@ pub(crate) fn verify_request(
             "the request of user {user:?} expired at {expiry}, and the agent's clock reads {now}"
         )));
     }
-    Ok(VerifiedRequest {
+    let verified = VerifiedRequest {
         user: user.to_owned(),
-        groups: decode_groups(request.signed_grant),
+        groups,
+        delegated: None,
         expiry: request.expiry,
         payload: request.payload.to_vec(),
-    })
+    };
+    if trailing_bytes.is_empty() {
+        return Ok(verified);
+    }
+    verify_delegated_part(
+        verified,
+        &grant.public_key,
+        trailing_bytes,
+        revocations,
+        verify_grant,
+    )
 }
 
 #[cfg(test)]
@@ -122,8 +139,8 @@ mod tests {
         signed_request: &[u8],
         credential: &Credential,
     ) -> Result<VerifiedRequest, TrustError> {
-        verify_request(signed_request, &Revocations::new(), 0, |grant| {
-            verify_signature(Purpose::Grant, grant, &credential.authority_key)
+        verify_request(signed_request, &Revocations::new(), 0, |purpose, grant| {
+            verify_signature(purpose, grant, &credential.authority_key)
         })
     }
 
@@ -137,6 +154,7 @@ mod tests {
         let signer = UserSigner {
             key: parse_private_key(&node.private_key).unwrap(),
             signed_grant: user.grant.unwrap(),
+            delegate: None,
         };
         let error = verify(&signer.sign_request(b"query", 10), &node).unwrap_err();
         assert!(

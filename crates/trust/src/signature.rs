@@ -11,12 +11,13 @@ const SIGNATURE_BYTES: usize = 64;
 pub type PublicKey = [u8; 32];
 
 /// What a signature is for. It is part of the signed bytes, so a signature is valid for one purpose only.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Purpose {
     Inventory,
     Grant,
     /// An agent that knows no access groups must refuse it.
     LimitedGrant,
+    Delegation,
     Request,
     TokenGrant,
     Join,
@@ -33,6 +34,7 @@ impl Purpose {
             Purpose::Inventory => "inventory",
             Purpose::Grant => "user grant",
             Purpose::LimitedGrant => "limited user grant",
+            Purpose::Delegation => "delegation",
             Purpose::Request => "request",
             Purpose::TokenGrant => "join token",
             Purpose::Join => "join request",

@@ -25,7 +25,7 @@ use insitu_protocol::{
 use insitu_query::Micros;
 use insitu_query::time::SECOND;
 use insitu_transport::TransportError;
-use insitu_trust::QuerySecret;
+use insitu_trust::{QuerySecret, Signer};
 use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -56,6 +56,7 @@ type BatchSender = mpsc::Sender<Result<Vec<Record>, ClientError>>;
 
 pub(super) struct Failover {
     client: Arc<ClientState>,
+    signer: Arc<dyn Signer>,
     request: Request,
     interrupt: CancellationToken,
     started: Instant,
@@ -102,6 +103,7 @@ enum Phase {
 impl Failover {
     pub fn new(
         client: Arc<ClientState>,
+        signer: Arc<dyn Signer>,
         request: Request,
         interrupt: CancellationToken,
     ) -> Failover {
@@ -110,6 +112,7 @@ impl Failover {
             started: Instant::now(),
             returned_records: ReturnedRecords::new(client.runtime.get_time()),
             client,
+            signer,
             request,
             interrupt: interrupt.child_token(),
             race: Race::default(),
@@ -366,7 +369,7 @@ impl Failover {
             attempts.filter(|attempt| !matches!(attempt.phase, Phase::Connecting { .. }));
         Hello::Query {
             secret: secret.0.to_vec().into(),
-            signed_query: client.signer.sign_request(&encode(&query), expiry).into(),
+            signed_query: self.signer.sign_request(&encode(&query), expiry).into(),
             hedge: ClientHedge {
                 silent_coordinators: connected
                     .map(|attempt| client.coordinators[attempt.coordinator_index].0.clone())

@@ -25,7 +25,7 @@ use insitu_protocol::InventoryVersion;
 use insitu_protocol::runtime::run_until;
 use insitu_protocol::runtime::{Runtime, SystemRuntime};
 use insitu_transport::Network;
-use insitu_trust::{Inventory, Signer};
+use insitu_trust::{Delegate, Inventory, Signer};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
@@ -35,7 +35,11 @@ use tokio_util::sync::CancellationToken;
 
 /// Keeps its connections open, and fails over between coordinators.
 #[derive(Clone)]
-pub struct Client(Arc<Mutex<Arc<ClientState>>>);
+pub struct Client {
+    state: Arc<Mutex<Arc<ClientState>>>,
+    /// Signs the queries in place of the state's own.
+    signer: Option<Arc<dyn Signer>>,
+}
 
 /// It is replaced when the inventory changes, and a query keeps the one that it started with.
 struct ClientState {
@@ -111,7 +115,7 @@ impl Client {
     ) -> Client {
         let preferred = runtime.get_random() as usize % coordinators.len().max(1);
         let preferences = Preferences::new(&coordinators, None, preferred);
-        Client(Arc::new(Mutex::new(Arc::new(ClientState {
+        let state = Arc::new(ClientState {
             runtime,
             network,
             signer,
@@ -120,36 +124,64 @@ impl Client {
             response_time: Mutex::default(),
             inventory: None,
             saved_scope: OnceLock::new(),
-        }))))
+        });
+        Client {
+            state: Arc::new(Mutex::new(state)),
+            signer: None,
+        }
     }
 
     /// Takes the coordinators from `store` from now on, and keeps its inventory up to date.
     #[must_use]
     pub fn with_inventory(self, store: Arc<dyn ClientInventory>) -> Client {
-        let state = self.0.lock().pin_inventory(store);
-        Client(Arc::new(Mutex::new(state)))
+        let state = self.state.lock().pin_inventory(store);
+        Client {
+            state: Arc::new(Mutex::new(state)),
+            signer: self.signer,
+        }
+    }
+
+    /// Shares this client's connections and inventory, but its queries are those of `signer`.
+    #[must_use]
+    pub fn with_signer(self, signer: Arc<dyn Signer>) -> Client {
+        Client {
+            signer: Some(signer),
+            ..self
+        }
+    }
+
+    /// Present if this client may sign for people.
+    pub fn get_delegate(&self) -> Option<Arc<Delegate>> {
+        self.get_signer(&self.state.lock()).get_delegate()
+    }
+
+    fn get_signer(&self, state: &ClientState) -> Arc<dyn Signer> {
+        self.signer.as_ref().unwrap_or(&state.signer).clone()
     }
 
     /// For a client whose agents hold the events of saved results.
     #[must_use]
     pub fn with_saved_scope(self, scope: SavedScope) -> Client {
-        self.0.lock().saved_scope.get_or_init(|| Arc::new(scope));
+        self.state
+            .lock()
+            .saved_scope
+            .get_or_init(|| Arc::new(scope));
         self
     }
 
     pub fn get_saved_scope(&self) -> Option<Arc<SavedScope>> {
-        self.0.lock().saved_scope.get().cloned()
+        self.state.lock().saved_scope.get().cloned()
     }
 
     /// Makes this client and its clones start their further queries as `other` does.
     pub fn replace_with(&self, other: &Client) {
-        let state = other.0.lock().clone();
-        *self.0.lock() = state;
+        let state = other.state.lock().clone();
+        *self.state.lock() = state;
     }
 
     /// The fields that link events to traces in a query that names none.
     pub fn list_default_links(&self) -> Vec<String> {
-        let state = self.0.lock();
+        let state = self.state.lock();
         (state.inventory.iter())
             .flat_map(|pinned| pinned.store.list_default_links())
             .collect()
@@ -164,7 +196,7 @@ impl Client {
     }
 
     fn get_current_state(&self) -> Arc<ClientState> {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         if let Some(pinned) = &state.inventory
             && pinned.store.get_inventory().serial != pinned.version.serial
         {
@@ -177,7 +209,12 @@ impl Client {
     pub fn run(&self, request: Request) -> Response {
         let state = self.get_current_state();
         let interrupt = CancellationToken::new();
-        let failover = Failover::new(state.clone(), request.clone(), interrupt.clone());
+        let failover = Failover::new(
+            state.clone(),
+            self.get_signer(&state),
+            request.clone(),
+            interrupt.clone(),
+        );
         Response {
             batches: state.spawn_query(async { Ok(failover) }),
             retry: state.inventory.is_some().then(|| (self.clone(), request)),
@@ -204,7 +241,8 @@ impl Client {
             if state.coordinators == previous.coordinators {
                 return Err(error);
             }
-            Ok(Failover::new(state, request, interrupt))
+            let signer = self.get_signer(&state);
+            Ok(Failover::new(state, signer, request, interrupt))
         })
     }
 }

@@ -219,7 +219,8 @@ fn verify_query(
     secret: &[u8],
 ) -> Result<(VerifiedQuery, QuerySecret), Refusal> {
     let verified = VerifiedQuery::verify(resources, signed_query)?;
-    if verified.user != user {
+    let signer = (verified.delegated.as_ref()).map_or(&verified.user, |delegated| &delegated.via);
+    if signer != user {
         return Err(Refusal::new(
             GapReason::Unauthorized,
             "the request is signed by another user",

@@ -18,7 +18,7 @@ use insitu_protocol::statement::Statement;
 use insitu_protocol::timeouts::MIN_STALL_TIMEOUT;
 use insitu_protocol::{End, NodeIndex, Query, Start, decode, describe_outdated_agent};
 use insitu_query::Micros;
-use insitu_trust::{Inventory, Node};
+use insitu_trust::{Delegated, Inventory, Node};
 use parking_lot::Mutex;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -31,6 +31,7 @@ pub(crate) struct Session {
     pub resources: Arc<Resources>,
     pub sessions: Arc<Sessions>,
     pub user: String,
+    delegated: Option<Delegated>,
     pub query: Query,
     /// Of the user's signature.
     pub expiry: Micros,
@@ -73,6 +74,7 @@ impl Refusal {
 
 pub(crate) struct VerifiedQuery {
     pub user: String,
+    pub delegated: Option<Delegated>,
     pub query: Query,
     pub expiry: Micros,
     pub statement: Statement,
@@ -100,6 +102,7 @@ impl VerifiedQuery {
         statement.groups = verified.groups;
         Ok(VerifiedQuery {
             user: verified.user,
+            delegated: verified.delegated,
             query,
             expiry: verified.expiry,
             statement,
@@ -113,6 +116,7 @@ impl Session {
         sessions: &Arc<Sessions>,
         VerifiedQuery {
             user,
+            delegated,
             query,
             expiry,
             statement,
@@ -154,6 +158,7 @@ impl Session {
             relay_tree: Mutex::default(),
             bundle_pulls: BundlePulls::default(),
             user,
+            delegated,
             query,
             expiry,
             start,
@@ -175,12 +180,18 @@ impl Session {
 
     fn write_audit_event(&self) {
         let window = self.get_request().window;
+        let delegated = self.delegated.as_ref();
+        let groups = self.leaf.statement.groups.as_ref();
+        let groups = delegated.map(|_| groups.map_or("*".into(), |groups| groups.join(",")));
         // The target of an event must be a constant.
         macro_rules! write_event {
             ($target:literal) => {
                 tracing::info!(
                     target: $target,
                     user = self.user,
+                    name = delegated.map(|delegated| &delegated.display_name),
+                    groups,
+                    via = delegated.map(|delegated| &delegated.via),
                     query_id = format_args!("{:016x}", self.query.id),
                     text = insitu_protocol::statement::describe_request(self.get_request()),
                     options = Some(insitu_protocol::statement::describe_options(self.get_request())).filter(|text| !text.is_empty()),

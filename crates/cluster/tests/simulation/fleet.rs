@@ -449,6 +449,7 @@ impl Verifier for Trust {
         let (signature, payload) = signed_request.split_at(SIGNATURE_BYTES);
         let user = String::from_utf8_lossy(signature).trim_end().to_owned();
         Ok(VerifiedRequest {
+            delegated: None,
             groups: None,
             user,
             expiry: Micros::MAX,

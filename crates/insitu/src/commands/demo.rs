@@ -136,7 +136,8 @@ async fn run_cluster(
     if is_once {
         return Ok(exit_status);
     }
-    let server = Server::bind(ServerConfig::default()).await?;
+    let client = load_client(Some(&cluster.client_config))?;
+    let server = Server::bind(ServerConfig::default(), client).await?;
     writeln!(stdout(), "\nWeb UI: {}", server.get_url())?;
     writeln!(
         stdout(),
@@ -147,9 +148,7 @@ async fn run_cluster(
         stdout(),
         "The logs keep growing. Ctrl-C stops the agents and removes all files."
     )?;
-    server
-        .run(load_client(Some(&cluster.client_config))?)
-        .await?;
+    server.run().await?;
     Ok(ExitStatus::Complete)
 }
 

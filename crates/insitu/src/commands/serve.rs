@@ -3,7 +3,7 @@
 use crate::config::ClientSetup;
 use crate::{ExitStatus, host, saved_cluster};
 use insitu_client::Client;
-use insitu_server::{Alertmanager, LokiConfig, RulesFile, Server, ServerConfig};
+use insitu_server::{Alertmanager, LokiConfig, RulesFile, Server, ServerConfig, SignInArguments};
 use insitu_trust::Credential;
 use std::io::Write;
 use std::net::SocketAddr;
@@ -14,7 +14,7 @@ const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The client config, whose credential every query uses [default: $INSITU_CONFIG, or the user's]
+    /// The client config, whose credential signs every query [default: $INSITU_CONFIG, or the user's]
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
 
@@ -22,7 +22,7 @@ pub struct Arguments {
     #[arg(long, value_name = "ADDRESS:PORT", default_value = "127.0.0.1:7480")]
     listen: SocketAddr,
 
-    /// The bearer token that callers must send [default: a new random one]
+    /// The bearer token that callers must send [default: a new random one, or none with sign-in]
     #[arg(long, env = "INSITU_TOKEN", hide_env_values = true)]
     token: Option<String>,
 
@@ -30,7 +30,7 @@ pub struct Arguments {
     #[arg(long, requires = "token")]
     hide_token: bool,
 
-    /// The server's certificate chain, in PEM
+    /// The server's certificate chain, in PEM. It is loaded again when it changes
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_certificate: Option<PathBuf>,
 
@@ -57,7 +57,7 @@ pub struct Arguments {
     #[arg(env = "INSITU_ALERTMANAGER", hide_env_values = true)]
     alertmanager: Vec<String>,
 
-    /// The URL under which people reach this server, for the links of alerts [default: its own]
+    /// The URL under which people reach this server, for sign-in and the links of alerts [default: its own]
     #[arg(long, value_name = "URL")]
     external_url: Option<axum::http::Uri>,
 
@@ -70,8 +70,11 @@ pub struct Arguments {
     loki_min_coverage: f64,
 
     /// Serve the events of a result that was saved with --output ndjson, without a cluster
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", conflicts_with = "oidc_issuer")]
     from: Option<PathBuf>,
+
+    #[command(flatten)]
+    sign_in: SignInArguments,
 }
 
 fn parse_percentage(text: &str) -> Result<f64, &'static str> {
@@ -91,7 +94,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
         .map(|url| Alertmanager::new(url));
     let alertmanagers = alertmanagers.collect::<Result<_, _>>()?;
     let client = start_client(arguments.config, arguments.from.as_deref())?;
-    let server = Server::bind(ServerConfig {
+    let config = ServerConfig {
         listen: arguments.listen,
         token: arguments.token,
         tls: arguments.tls_certificate.zip(arguments.tls_key),
@@ -103,15 +106,16 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
             labels: arguments.loki_label,
             min_coverage: arguments.loki_min_coverage,
         },
-    })
-    .await?;
+        sign_in: Some(arguments.sign_in).filter(|sign_in| sign_in.oidc_issuer.is_some()),
+    };
+    let server = Server::bind(config, client).await?;
     let mut url = server.get_url();
     if arguments.hide_token {
         url.truncate(url.find('#').unwrap_or(url.len()));
     }
     writeln!(std::io::stdout(), "ready: {url}")?;
     tokio::select! {
-        result = server.run(client) => result?,
+        result = server.run() => result?,
         () = stop_signal => {}
     }
     Ok(ExitStatus::Complete)

@@ -27,11 +27,17 @@ pub enum Action {
         /// Lift an existing user's limit
         #[arg(long, conflicts_with = "groups")]
         all_groups: bool,
+        /// Let `insitu serve` with this credential sign people in, as the users PREFIX:SUBJECT [default: as the user's present one]
+        #[arg(long, value_name = "PREFIX")]
+        delegate: Option<Name>,
+        /// Leave out an existing user's delegation
+        #[arg(long, conflicts_with = "delegate")]
+        no_delegate: bool,
     },
     /// Revoke all of a user's credentials, and name the nodes that do not enforce that yet
     Revoke {
         name: Name,
-        /// Revoke the name even if DIR/users has no such user
+        /// Revoke the name even if DIR/users has no such user, as for a person who signs in
         #[arg(long)]
         force: bool,
     },
@@ -51,6 +57,8 @@ pub async fn run(arguments: Arguments<Action>) -> anyhow::Result<ExitStatus> {
             lifetime,
             groups,
             all_groups,
+            delegate,
+            no_delegate,
         } => {
             ensure!(
                 name.len() <= MAX_USER_NAME_BYTES,
@@ -66,13 +74,27 @@ pub async fn run(arguments: Arguments<Action>) -> anyhow::Result<ExitStatus> {
                     )
                 })?,
             };
-            deployment.issue_user_credential(&name, expiry, groups.as_deref())?;
+            let prefix = match delegate {
+                Some(Name(prefix)) => {
+                    ensure!(
+                        prefix.len() <= MAX_USER_NAME_BYTES && !prefix.contains(':'),
+                        "--delegate takes a prefix of at most {MAX_USER_NAME_BYTES} bytes without a colon, such as oidc"
+                    );
+                    Some(prefix)
+                }
+                None if no_delegate => None,
+                None => deployment.read_user_delegation(&name)?,
+            };
+            deployment.issue_user_credential(&name, expiry, groups.as_deref(), prefix.clone())?;
             let scope = groups.map(|groups| format!(", in the groups {}", groups.join(", ")));
             println!(
                 "user {name:?} can query until {}{}",
                 format_time(expiry),
                 scope.unwrap_or_default()
             );
+            if let Some(prefix) = prefix {
+                println!("its server can sign people in, as the users {prefix}:SUBJECT");
+            }
             println!(
                 "copy {} to the user's ~/.config/insitu",
                 deployment.get_user_directory(&name).display()

@@ -1,23 +1,15 @@
 //! Posts alerts to one Alertmanager.
 
-use axum::body::Body;
+use crate::http_client::{HttpClient, format_error};
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
 use axum::http::{HeaderValue, Request, Uri};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use hyper_rustls::{ConfigBuilderExt, HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::TokioExecutor;
 use percent_encoding::percent_decode_str;
-use rustls::{ClientConfig, RootCertStore};
 use std::error::Error;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 const ALERTS_PATH: &str = "/api/v2/alerts";
-const SEND_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_RESPONSE_BYTES: usize = 64 << 10;
 
 #[derive(Debug, thiserror::Error)]
 pub enum AlertmanagerError {
@@ -31,7 +23,7 @@ pub struct Alertmanager {
     /// Without the user and the password.
     pub(crate) url: Uri,
     authorization: Option<HeaderValue>,
-    client: Client<HttpsConnector<HttpConnector>, Body>,
+    client: HttpClient,
     pub(crate) failure_count: AtomicU64,
     has_failed: AtomicBool,
 }
@@ -40,23 +32,11 @@ impl Alertmanager {
     /// `url` is that of its web UI, and may have a user and a password for basic authentication.
     pub fn new(url: &str) -> Result<Alertmanager, AlertmanagerError> {
         let (url, authorization) = parse_url(url).ok_or(AlertmanagerError::InvalidUrl)?;
-        #[expect(deprecated, reason = "the agents' transport has no other provider")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let config =
-            ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
-        let config = config.expect("the provider supports the default versions");
-        let config = match url.scheme_str() {
-            Some("https") => {
-                (config.with_native_roots()).map_err(AlertmanagerError::Authorities)?
-            }
-            _ => config.with_root_certificates(RootCertStore::empty()),
-        };
-        let builder = HttpsConnectorBuilder::new().with_tls_config(config.with_no_client_auth());
-        let connector = builder.https_or_http().enable_http1().build();
+        let client = HttpClient::new(url.scheme_str() == Some("https"));
         Ok(Alertmanager {
             url,
             authorization,
-            client: Client::builder(TokioExecutor::new()).build(connector),
+            client: client.map_err(AlertmanagerError::Authorities)?,
             failure_count: AtomicU64::new(0),
             has_failed: AtomicBool::new(false),
         })
@@ -64,15 +44,12 @@ impl Alertmanager {
 
     /// `body` is a JSON list. A failure is counted, and printed if it is the first after a success.
     pub(crate) async fn send_alerts(self: Arc<Self>, body: String) {
-        let result = tokio::time::timeout(SEND_TIMEOUT, self.post_body(body)).await;
-        let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) else {
+        let Err(error) = self.post_body(body).await else {
             return self.has_failed.store(false, Relaxed);
         };
         self.failure_count.fetch_add(1, Relaxed);
         if !self.has_failed.swap(true, Relaxed) {
-            let causes =
-                std::iter::successors(Some(&*error as &dyn Error), |error| (*error).source());
-            let cause = Vec::from_iter(causes.map(ToString::to_string)).join(": ");
+            let cause = format_error(&*error);
             crate::print_warning(format_args!("cannot send alerts to {}: {cause}", self.url));
         }
     }
@@ -82,10 +59,8 @@ impl Alertmanager {
         if let Some(value) = &self.authorization {
             request = request.header(AUTHORIZATION, value);
         }
-        let response = self.client.request(request.body(Body::from(body))?).await?;
-        let status = response.status();
-        let text =
-            axum::body::to_bytes(Body::new(response.into_body()), MAX_RESPONSE_BYTES).await?;
+        let response = self.client.send_request(request.body(body.into())?).await?;
+        let (status, text) = (response.status(), response.into_body());
         match status.is_success() {
             true => Ok(()),
             false => Err(format!("{status} {:?}", String::from_utf8_lossy(&text)).into()),

@@ -455,9 +455,10 @@ impl Draft<'_> {
 
     fn judge_operator_request(&self, signed: &[u8]) -> Result<Vec<Operation>, TrustError> {
         let charter = self.charter.as_ref().expect("the caller has checked it");
-        let request = request::verify_request(signed, &charter.revocations, self.time, |grant| {
-            request::verify_grant(grant, &self.credential.authority_key)
-        })?;
+        let request =
+            request::verify_request(signed, &charter.revocations, self.time, |purpose, grant| {
+                verify_signature(purpose, grant, &self.credential.authority_key)
+            })?;
         let payload = request.payload.strip_prefix(OPERATOR_PREFIX);
         let Some((action, serial)) = payload.and_then(|it| postcard::from_bytes(it).ok()) else {
             return refuse("the request is not for the registrars".into());

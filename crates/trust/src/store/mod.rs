@@ -7,6 +7,7 @@ use patch::Patch;
 pub use roster::{PoolSetup, ROSTER_FILE_NAME};
 
 use crate::copy_marker::{get_marker_path, is_copy, renew_marker};
+use crate::signature::{Purpose, verify_signature};
 use crate::{
     Credential, Identity, Inventory, Role, SignedInventory, TrustError, VerifiedRequest, Verifier,
     Visibility, request, write_atomically,
@@ -53,7 +54,7 @@ pub struct TrustStore {
     has_unconfirmed_peer: AtomicBool,
     trusts_unconfirmed_peers: AtomicBool,
     /// Grants whose signature was checked, which halves the cost of a user's later requests.
-    verified_grants: Mutex<HashSet<Vec<u8>>>,
+    verified_grants: Mutex<HashSet<(Purpose, Vec<u8>)>>,
     /// The serial number in the adopted inventory's file.
     stored_serial: Mutex<Option<u64>>,
     /// The inode number and change time of the installed inventory when it was last read.
@@ -282,16 +283,17 @@ impl TrustStore {
         }
     }
 
-    fn verify_grant(&self, signed_grant: &[u8]) -> Result<(), TrustError> {
-        if self.verified_grants.lock().contains(signed_grant) {
+    fn verify_grant(&self, purpose: Purpose, signed_grant: &[u8]) -> Result<(), TrustError> {
+        let key = (purpose, signed_grant.to_vec());
+        if self.verified_grants.lock().contains(&key) {
             return Ok(());
         }
-        request::verify_grant(signed_grant, &self.get_credential().authority_key)?;
+        verify_signature(purpose, signed_grant, &self.get_credential().authority_key)?;
         let mut verified_grants = self.verified_grants.lock();
         if verified_grants.len() == MAX_CACHED_GRANTS {
             verified_grants.clear();
         }
-        verified_grants.insert(signed_grant.to_vec());
+        verified_grants.insert(key);
         Ok(())
     }
 }
@@ -354,7 +356,7 @@ impl Verifier for TrustStore {
             signed_request,
             &membership.signed.revocations,
             now,
-            |grant| self.verify_grant(grant),
+            |purpose, grant| self.verify_grant(purpose, grant),
         )
     }
 
