@@ -43,3 +43,22 @@ lose too much. So a node names the log and the window of each such gap, and only
 
 - The event before an undecided boundary seemed to be in the same block nearly always. A file's last frame is a range of its own, so every query of a file that ended with such a line had a gap. The scan now starts one range earlier.
 - `whole` was decided by the text of a gap's detail. Making every `ambiguous` gap break it would have been simpler, but a doubtful number removes no line from a timeline. The node's report now says which kind it has.
+
+## Marked blocks are scanned only near a possible match
+
+The comparison with other systems found the cost of "their blocks are scanned". One OpenStack log of 21 MB in 6.9 GB has stack frames with headers in every block. Every query, even for an absent word, parsed each of its blocks twice,
+since each range includes the block before it: 41 MB and 400 ms of CPU for each step. Over a week that is 7 GB for each query. The mean over 37 queries had fallen from 2.0 times the faster database's speed to 0.3 and 0.14, in two runs.
+
+An event's time or boundary matters only if it or its host matches the filter, or if it passes a test that a continuation can pass. One selection on the marked extents finds those blocks from the index.
+That is sound only if the host is in the block or the one before, so the build records the blocks where it may not be, and those are scanned as before.
+
+| Change | Logs read before; after | Time before; after |
+| --- | --- | --- |
+| Only blocks near a possible match | Flagship: 86; 1.9 MB. An absent word: 41 MB; none | Flagship: 169; 15 ms |
+| A lookup scans an extent's first block only if a host may be distant | Trace by ID: 3.2; 0.1 MB | 40; 5 ms |
+| A file's first and last range first, and the others only outside its gap | `level:error`: 41; 5.4 MB | 128; 31 ms |
+
+The last can leave out a second gap of the same file and window, and so the name of its setting. The coverage is the same.
+
+**Still slow.** A step such as `{level:error}` matches in every block and finds no gap, since those errors have no IDs, so it scans them all: 62 ms, and 184 ms in an archive, whose ranges are joined into one task.
+The candidate filter could require an ID. Parsing only the marked rows and their hosts would also remove the 30 ms of the first and last range, but needs the marks in the rows.

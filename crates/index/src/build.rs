@@ -3,6 +3,7 @@
 mod budget;
 mod collect;
 mod generalize;
+mod hosts;
 mod learning;
 mod mappings;
 mod padded;
@@ -30,6 +31,7 @@ pub use collect::has_only_simple_escapes;
 use collect::{Collector, StreamContext};
 use foldhash::HashMap;
 use generalize::Mapping;
+use hosts::HostTracker;
 use insitu_logfiles::ReadError;
 use mappings::apply_mappings;
 pub use profile::Profiles;
@@ -78,6 +80,7 @@ pub struct SegmentBuilder<'a> {
     context: StreamContext,
     error_lines: ErrorLineCollector,
     templates: TemplateCollector,
+    hosts: HostTracker,
     blocks: Vec<Block>,
     extents: Vec<Extent>,
     limits: BuildLimits,
@@ -102,6 +105,7 @@ impl SegmentBuilder<'_> {
             context: StreamContext::default(),
             error_lines: ErrorLineCollector::default(),
             templates: TemplateCollector::default(),
+            hosts: HostTracker::default(),
             blocks: Vec::new(),
             extents: Vec::new(),
             limits,
@@ -175,6 +179,7 @@ impl SegmentBuilder<'_> {
             (stream.get_cursor(), self.blocks.len(), self.get_log_bytes());
         let (mut end, mut result) = (start.clone(), Ok(()));
         let mut checksum = 0;
+        self.hosts = HostTracker::default();
         stream.start_checksum();
         while stream.get_stage() < last_stage
             && (is_last_frame || !self.is_full(log_bytes + end.offset - start.offset))
@@ -232,6 +237,7 @@ impl SegmentBuilder<'_> {
                 block.has_shared_frames |= located.locator.offset != located.locator.frames.start
                     || located.event.index_in_frame > 0
                     || located.event.columns != block.start.state.get_columns();
+                block.has_distant_host |= self.hosts.add_event(block_index, located.event);
                 block.row_count += 1;
                 let sector = get_sector((located.locator.offset - block.start.offset) as u32);
                 self.collector.tokens.set_position(block_index, sector);

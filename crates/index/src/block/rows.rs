@@ -43,6 +43,8 @@ pub struct Block {
     pub row_count: u32,
     /// Some frame has several events, or a header changes the columns, so reading one event takes a parse of the whole block.
     pub has_shared_frames: bool,
+    /// Some event may continue an earlier one that is neither in this block nor in the previous one of its extent.
+    pub has_distant_host: bool,
     /// Where the first column starts in the segment, and the size of each column's section.
     pub position: u32,
     pub column_sizes: [u32; Column::ALL.len()],

@@ -28,5 +28,6 @@ mod stem_services;
 mod support;
 mod template_rollups;
 mod tuple_cache;
+mod undecided_boundaries;
 mod unindexed;
 mod wide_events;

@@ -116,6 +116,16 @@ impl Findings {
         }
     }
 
+    /// Whether an `ambiguous` gap of `path` contains `window`, and is not from [`Findings::add_value_gap`].
+    pub fn has_ambiguous_gap(&self, path: &str, window: Window) -> bool {
+        self.gaps.iter().any(|gap| {
+            gap.reason == GapReason::Ambiguous
+                && gap.window.intersect(window) == window
+                && gap.path.as_deref() == Some(path)
+                && self.find_value_gap(gap).is_none()
+        })
+    }
+
     /// Whether some content that may have events in `window` could not be read.
     pub fn has_unread_content(&self, window: Window) -> bool {
         (self.gaps.iter())

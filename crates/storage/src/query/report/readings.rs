@@ -4,16 +4,18 @@
 
 mod lookups;
 mod marked_ranges;
+mod matching_blocks;
 mod selections;
 
 use crate::query::node_snapshot::NodeSnapshot;
 use crate::snapshot::log_file::LogFile;
+use foldhash::HashMap;
 use insitu_formats::{Alternative, Aspects, Event, Level, Reading};
 use insitu_index::events::LocatedEvent;
 use insitu_logfiles::ReadError;
 use insitu_query::filter::SourceFields;
 use insitu_query::time::Window;
-use marked_ranges::MarkedRange;
+use marked_ranges::{MarkedRange, join_archive_ranges};
 use std::ops::ControlFlow;
 
 /// What one call asks of each event.
@@ -79,12 +81,45 @@ impl NodeSnapshot {
     }
 
     /// Compares the readings of `aspects` for all events of `ranges`. Only a scan finds the marks that depend on earlier events.
-    fn scan_readings(&self, question: &impl Question, aspects: u8, ranges: &[MarkedRange<'_>]) {
+    ///
+    /// A file's gap spans all its findings. So its first and its last range are scanned first, and the others only if that leaves them outside.
+    fn scan_readings(&self, question: &impl Question, aspects: u8, ranges: Vec<MarkedRange<'_>>) {
+        let get_generation = |range: &MarkedRange<'_>| range.task.file.content.generation.id;
+        // By generation: the offsets of those two, or `None` if all its ranges must be joined.
+        let mut bounds: HashMap<u64, Option<(u64, u64)>> = HashMap::default();
+        for range in &ranges {
+            let offset = range.start_offset;
+            let known = bounds
+                .entry(get_generation(range))
+                .or_insert(Some((offset, offset)));
+            let needs_join =
+                range.may_lack_host && range.task.file.content.generation.is_compressed;
+            *known = (known.filter(|_| !needs_join))
+                .map(|(first, last)| (first.min(offset), last.max(offset)));
+        }
+        let (outer, mut inner): (Vec<_>, Vec<_>) = ranges.into_iter().partition(|range| {
+            bounds[&get_generation(range)]
+                .is_none_or(|(first, last)| [first, last].contains(&range.start_offset))
+        });
+        self.scan_ranges(question, aspects, &join_archive_ranges(outer));
+        inner.retain(|MarkedRange { task, .. }| {
+            let other_times = task.times.and_then(|times| times.other_times);
+            let window = other_times
+                .into_iter()
+                .fold(task.get_window(), Window::unite);
+            !(self.findings.lock()).has_ambiguous_gap(&task.file.get_path(), window)
+        });
+        self.scan_ranges(question, aspects, &join_archive_ranges(inner));
+    }
+
+    fn scan_ranges(&self, question: &impl Question, aspects: u8, ranges: &[MarkedRange<'_>]) {
         let cost = ranges.iter().map(|range| range.task.estimate_cost()).sum();
-        let _ = self
-            .shared
-            .pool
-            .run(ranges, cost, |MarkedRange { task, start_offset }| {
+        let _ = self.shared.pool.run(
+            ranges,
+            cost,
+            |MarkedRange {
+                 task, start_offset, ..
+             }| {
                 let (file, source) = (task.file, task.file.get_fields());
                 let needs_hosts = (task.times)
                     .is_some_and(|times| times.undecided.has_any(aspects & Aspects::BOUNDARY));
@@ -129,6 +164,7 @@ impl NodeSnapshot {
                     }
                     ControlFlow::Continue(())
                 })
-            });
+            },
+        );
     }
 }

@@ -139,8 +139,9 @@ impl NodeSnapshot {
                 aspects,
                 window,
                 fingerprints,
+                filter: None,
             });
-            self.scan_readings(&EventQuestion(lookup), aspects, &ranges);
+            self.scan_readings(&EventQuestion(lookup), aspects, ranges);
         }
     }
 
@@ -160,8 +161,9 @@ impl NodeSnapshot {
                 aspects,
                 window,
                 fingerprints,
+                filter: None,
             });
-            self.scan_readings(&PairQuestion(lookup, rank), aspects, &ranges);
+            self.scan_readings(&PairQuestion(lookup, rank), aspects, ranges);
         }
     }
 }

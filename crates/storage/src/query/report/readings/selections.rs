@@ -110,6 +110,17 @@ impl StepQuestion<'_> {
             | (LOCAL_ASPECTS * u8::from(projection.has_field_names()))
     }
 
+    /// An event's time and boundary change no answer unless it or its host matches this: either matches the filter, or the event
+    /// passes a test of the host that a continuation can pass.
+    fn build_candidate_filter(&self) -> Filter {
+        let predicates = (self.predicates.iter()).filter(|it| it.target.includes_continuation());
+        let filters = predicates.map(|&predicate| Filter::Predicate(predicate.clone()));
+        match self.filter {
+            Filter::Predicate(_) => self.filter.clone(),
+            _ => Filter::Or(filters.chain([self.filter.clone()]).collect()),
+        }
+    }
+
     /// `decide` gets the index of a predicate.
     fn evaluate(&self, decide: impl Fn(usize) -> Option<bool>) -> Option<bool> {
         self.filter.evaluate(&mut |predicate| {
@@ -214,8 +225,9 @@ impl NodeSnapshot {
                         aspects,
                         window,
                         fingerprints: None,
+                        filter: Some(&question.build_candidate_filter()),
                     };
-                    self.scan_readings(&question, aspects, &self.list_marked_ranges(search));
+                    self.scan_readings(&question, aspects, self.list_marked_ranges(search));
                 }
             });
         }
