@@ -42,3 +42,20 @@ Jaeger's aliases stay shared: one only turns into an ID, which is then looked up
 - A follower keeps its client, and would have outlived the session for ever. Each signature now expires at most 10 minutes after the session. With a session of 20 s, agents ended a Loki tail after 619 s, and the page signed in again and resumed.
 - A link can be longer than a cookie's 4 KB, so a value is split over several. Only mapped groups are stored.
 - A revoked person stays revoked. Refusing only earlier sessions was the alternative, but the silent redirect would have undone that within a second.
+
+## Costs
+
+Two agents with three lines each, so that only the overhead shows. Medians of 300 alternating calls over TLS, in three runs.
+
+| Call | Before, token | Now, token | Now, person |
+| --- | --- | --- | --- |
+| `/api/v1/source`, which runs no query | 0.38, 0.31, 0.22 ms | 0.42, 0.32, 0.25 ms | 0.42, 0.31, 0.26 ms |
+| `/api/v1/search` | 3.3, 3.4, 3.7 ms | 3.3, 3.4, 3.7 ms | 3.2, 3.3, 3.6 ms |
+
+Giving the router its state for each request costs about 0.03 ms, less than I had feared.
+
+An agent never runs the OIDC code. Three seconds after its start it has 46 to 47 MB resident, and had 42 to 44 MB before sign-in, Loki's API and the Kubernetes client were added. I did not separate those.
+
+`openidconnect` with its defaults off added 77 crates and 208 s of CPU to a test build, on a loaded machine. Pinning `idna_adapter` to 1.0.0 in Cargo.lock removes the 20 crates of ICU, at the price that a provider's host name must be in ASCII.
+With that, and without optimizing the crates that only a sign-in runs, it is 57 crates and 72 s, and 30 s for clippy. `thiserror-impl` 1 was 16 s of those, and is now unoptimized too. `cargo update` undoes the pin, which costs only build time.
+The HTTP client is the one that Alertmanager already had, so `reqwest` is not needed. The browser test takes 30 s on two cores.
