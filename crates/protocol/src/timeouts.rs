@@ -103,6 +103,8 @@ pub const MAX_RECOVERY_SPREAD: Duration = Duration::from_secs(8);
 pub const MAX_REVISION_DELAY: Duration = Duration::from_secs(10);
 /// After the deadline or an interrupt, each remaining round gets this long.
 pub const LATE_ROUND_TIMEOUT: Duration = from_millis(500);
+/// The same for all rounds of a join together, which each loss of a node may repeat.
+pub const LATE_JOIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// Once a query has waited this long for a silent node or for its owners, it probes the other nodes, and repeats that.
 pub const PROBE_PERIOD: Duration = from_millis(120);
 

@@ -165,8 +165,13 @@ impl<'a> Context<'a> {
 
     /// Returns [`REPEATED_SCAN_TIMEOUT`] after the query became due, however late it is called.
     pub async fn wait_for_repeated_scan_timeout(&self) {
+        self.wait_past_due_time(REPEATED_SCAN_TIMEOUT).await;
+    }
+
+    /// Returns `duration` after the query became due, however late it is called.
+    pub async fn wait_past_due_time(&self, duration: Duration) {
         self.wait_until_due().await;
-        sleep_until(*self.due_time.get_or_init(Instant::now) + REPEATED_SCAN_TIMEOUT).await;
+        sleep_until(*self.due_time.get_or_init(Instant::now) + duration).await;
     }
 
     /// Returns when a round after the first one must end.

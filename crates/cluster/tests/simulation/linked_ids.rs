@@ -9,6 +9,7 @@ use futures::future::{join, join_all};
 use insitu_cluster::Limits;
 use insitu_model::record::Status;
 use insitu_model::request::{Operation, Request};
+use insitu_protocol::runtime::run_with;
 use rand::rngs::StdRng;
 use rand::seq::index;
 use rand::{RngExt, SeedableRng};
@@ -185,5 +186,42 @@ fn node_with_a_partial_range_waits_for_the_index_of_all_that_it_searches_for_pai
         for &window in searched.iter() {
             assert!(awaited.iter().any(|it| it.intersect(window) == window));
         }
+    });
+}
+
+/// Each loss of a node with pairs repeats the link rounds, in which the next node is lost.
+#[test]
+fn broad_pattern_with_links_ends_soon_after_its_timeout() {
+    const NODE_COUNT: usize = 40;
+    /// After the first revision, and before the exact count.
+    const TIMEOUT: Duration = Duration::from_secs(4);
+    simulate(async {
+        let mut events = generate_events(1, NODE_COUNT, 1_000);
+        for (index, event) in events.iter_mut().flatten().enumerate() {
+            event.word = ["proxied", "routed"][index % 2];
+        }
+        let fleet = Fleet::new(1, events, Limits::default());
+        let fleet = &fleet.start_agents().await;
+        (0..NODE_COUNT).for_each(|node| fleet.slow_down_scans(node, Duration::from_millis(150)));
+        let mut request = with_revisions(build_traces_request("{proxied} or {routed}"));
+        request.options.timeout = TIMEOUT.as_micros() as i64;
+        request.options.plan.broad_tuple_count = Some(1_000);
+        request.options.plan.owner_count = Some(4);
+        let crash_nodes = async {
+            sleep(TIMEOUT).await;
+            for node in 1..NODE_COUNT {
+                fleet.set_fault(node, Fault::Crash, true);
+                sleep(Duration::from_millis(300)).await;
+            }
+        };
+        let revisions = run_with(run_with_revisions(fleet, 0, &request), crash_nodes).await;
+        let last = revisions.last().unwrap();
+        assert_eq!(last.summary.status, Status::Truncated);
+        assert!(last.summary.returned > 0);
+        assert!(
+            last.elapsed <= TIMEOUT + Duration::from_secs(3),
+            "{:?}",
+            last.elapsed
+        );
     });
 }

@@ -12,6 +12,7 @@ use crate::leaf::SelectionKey;
 use insitu_join::list_source_steps;
 use insitu_model::record::Estimate;
 use insitu_model::sample::TraceSample;
+use insitu_protocol::runtime::run_until;
 use insitu_protocol::timeouts::SAMPLE_TIMEOUT;
 use insitu_query::pattern::Pattern;
 
@@ -36,7 +37,9 @@ pub(super) async fn estimate_count(
     sample_pass.manifest = manifest;
     sample_pass.has_first_round = true;
     sample_pass.round_timeout = (rule != CutRule::Complete).then_some(SAMPLE_TIMEOUT);
-    let estimate = count_sample(&mut sample_pass, pattern, counted, volume, is_scanning).await;
+    let count = count_sample(&mut sample_pass, pattern, counted, volume, is_scanning);
+    let end = context.wait_until_overdue();
+    let estimate = run_until(count, end).await.flatten();
     let mut early_revisions = context.early_revisions.lock();
     early_revisions.estimate = estimate;
     early_revisions.unsampled_node_count = sample_pass.manifest.list_losses().len();

@@ -8,12 +8,40 @@ use crate::engine::broad::{EarlyRevisions, EarlyStep, RangeSearch};
 use crate::engine::cut::CutRule;
 use crate::engine::pass::Pass;
 use crate::engine::plan::Decision;
+use crate::leaf::Reply;
+use futures::future::join;
 use insitu_model::coverage::GapReason;
+use insitu_protocol::runtime::run_until;
+use insitu_protocol::timeouts::LATE_JOIN_TIMEOUT;
 use insitu_query::Micros;
 use insitu_query::pattern::Pattern;
 
 /// Joins the `counted` tuples of the first round, or only those of the newest range. All older ranges are then pending.
+/// If that has not ended [`LATE_JOIN_TIMEOUT`] after the deadline, the pass covers none of the nodes that have tuples.
 pub(super) async fn join_counted(
+    pass: &mut Pass<'_>,
+    pattern: &Pattern,
+    counted: Selections,
+) -> (Selections, JoinPage) {
+    let (context, key) = (pass.context, counted.key);
+    let nodes = Vec::from_iter(counted.by_node.keys().copied());
+    let end = join(
+        context.wait_past_due_time(LATE_JOIN_TIMEOUT),
+        context.wait_until_overdue(),
+    );
+    if let Some(joined) = run_until(join_any_range(pass, pattern, counted), end).await {
+        return joined;
+    }
+    (nodes.into_iter()).for_each(|node| pass.manifest.remove_node(node, GapReason::Deadline));
+    pass.truncate_for(GapReason::Deadline);
+    let page = JoinPage {
+        has_failed_partition: true,
+        ..JoinPage::default()
+    };
+    (Selections::new(key, Reply::default(), &pass.manifest), page)
+}
+
+async fn join_any_range(
     pass: &mut Pass<'_>,
     pattern: &Pattern,
     counted: Selections,
@@ -28,12 +56,16 @@ pub(super) async fn join_counted(
     // A join that the deadline cuts has no result, so the last revision then covers the newest range again.
     if !(pass.context.is_due() && counted.measure_volume(pass, pattern).is_broad()) {
         let manifest = pass.manifest.clone();
-        let (selections, page) = join_whole_window(pass, pattern, counted.clone()).await;
+        let end = pass.context.wait_until_overdue();
+        let joined = run_until(join_whole_window(pass, pattern, counted.clone()), end).await;
         let has_lost_node = pass.manifest.list_live_nodes() != manifest.list_live_nodes();
-        if !(pass.context.is_due() && (page.has_failed_partition || has_lost_node)) {
+        if let Some((selections, page)) = joined
+            && !(pass.context.is_due() && (page.has_failed_partition || has_lost_node))
+        {
             return (selections, page);
         }
         pass.manifest = manifest;
+        pass.held_links = None;
         pass.summary.truncation = None;
     }
     let selections = select_range(pass, &counted, frontier).await;
