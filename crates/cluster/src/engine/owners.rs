@@ -28,7 +28,7 @@ impl Pass<'_> {
     /// `arguments` are those of the operator that the owners pull with.
     pub fn build_senders(
         &self,
-        arguments: impl IntoIterator<Item = (NodeIndex, impl Value)>,
+        arguments: impl IntoIterator<Item = (NodeIndex, impl Value + PartialEq)>,
     ) -> Senders {
         Senders {
             targets: self.build_targets(arguments),

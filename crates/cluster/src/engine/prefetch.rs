@@ -11,6 +11,8 @@ pub(super) struct Prefetch {
     pub state: PrefetchState,
     /// Those of the predicted winners, in the result's order. Empty without a prediction.
     pub fingerprints: Vec<u64>,
+    /// In increasing order, those that had not counted when the winners were predicted.
+    pub stragglers: Vec<NodeIndex>,
     /// The filter of the early semi-join, with the plan and the batches that it was built from.
     pub filter: Option<(SemiJoinPlan, Vec<Bytes>, SemiJoinFilter)>,
 }
@@ -21,8 +23,9 @@ pub(super) enum PrefetchState {
     Off,
     /// The first round, whose task is `task`, is running. `nodes` are expected to have the tuples.
     Counting { task: Task, nodes: Vec<NodeIndex> },
-    /// The fetch has started, except on the nodes that need the links. `block_count` replies had too few of those.
-    Linking { block_count: usize },
+    /// The fetch has started, except on the nodes that need the links. `block_count` replies to `task` had too few of
+    /// those.
+    Linking { task: Task, block_count: usize },
     /// The fetch has started on all nodes.
     Fetching { members: Vec<Member> },
 }

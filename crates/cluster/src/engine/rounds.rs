@@ -7,6 +7,7 @@ use super::pass::Pass;
 use crate::fanout::Merger;
 use crate::leaf::{Operator, Reply, ReplyMerger, encode_task};
 use crate::operators::probe::Probe;
+use bytes::Bytes;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_protocol::{
     Block, CallMode, FileReport, NodeIndex, Target, Task, ToClient, Value, encode,
@@ -212,17 +213,26 @@ impl Pass<'_> {
     }
 
     /// Leaves out the nodes that are not in the manifest.
-    pub fn build_targets(
+    pub fn build_targets<A: Value + PartialEq>(
         &self,
-        arguments: impl IntoIterator<Item = (NodeIndex, impl Value)>,
+        arguments: impl IntoIterator<Item = (NodeIndex, A)>,
     ) -> Vec<Target> {
         let live = arguments
             .into_iter()
             .filter(|(node, _)| self.manifest.is_live(*node));
-        let build_target = |(node, argument)| Target {
-            frontier: self.manifest.get_frontier(node),
-            argument: encode(&argument),
-            ..Target::new(node)
+        // The nodes of one call usually have the same argument, which may have hundreds of links.
+        let mut previous: Option<(A, Bytes)> = None;
+        let build_target = |(node, argument)| {
+            previous.take_if(|(known, _)| *known != argument);
+            let (_, bytes) = previous.get_or_insert_with(|| {
+                let bytes = encode(&argument);
+                (argument, bytes)
+            });
+            Target {
+                frontier: self.manifest.get_frontier(node),
+                argument: bytes.clone(),
+                ..Target::new(node)
+            }
         };
         live.map(build_target).collect()
     }

@@ -26,7 +26,7 @@ pub(crate) trait Operator: Value + Clone + Send + Sync + 'static {
     /// Owners pull with it. Their tokens allow no other operator, so it must return no line.
     const IS_PULLED: bool = false;
     /// The part of a request that is for one target.
-    type Argument: Value + Send + 'static;
+    type Argument: PartialEq + Value + Send + 'static;
     /// The default is the output of no node.
     type Output: Value + Default + Send + 'static;
 

@@ -14,6 +14,7 @@ use insitu_trust::{Inventory, Node};
 pub(crate) struct FindLines;
 tag_struct!(FindLines {});
 
+#[derive(PartialEq)]
 pub(crate) struct KeyPage {
     pub before: LineKey,
     pub limit: u32,

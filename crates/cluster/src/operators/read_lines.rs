@@ -25,7 +25,7 @@ tag_struct!(ReadLines {
     2: is_context
 });
 
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 pub(crate) struct LineKeys {
     /// In descending order.
     pub keys: Vec<CompactKey>,

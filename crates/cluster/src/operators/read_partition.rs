@@ -57,7 +57,7 @@ tag_struct!(ReadPartition {
     7: needs_whole_sets
 });
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) struct SelectedTuples {
     pub key: SelectionKey,
     pub tuple_count: u64,

@@ -177,8 +177,7 @@ impl<'f> IncrementalFetch<'f> {
             let nodes = BTreeSet::<NodeIndex>::from_iter(
                 lacking_all.flat_map(|(_, nodes)| nodes.iter().copied()),
             );
-            let mut arguments = members.list_arguments(pass, earlier);
-            arguments.retain(|(node, _)| nodes.contains(node));
+            let arguments = members.list_arguments_of(pass, earlier, |it| nodes.contains(&it));
             let (reply, answered) =
                 pass.gather_kept((self.build_operator)(earlier), arguments, is_oversized);
             self.merger.add_decoded(reply);
@@ -197,8 +196,8 @@ impl<'f> IncrementalFetch<'f> {
             groups.retain(|missing, nodes| !missing.is_empty() && !nodes.is_empty());
         }
         for (fingerprints, nodes) in groups {
-            let mut arguments = members.list_arguments(pass, &fingerprints);
-            arguments.retain(|(node, _)| nodes.contains(node));
+            let arguments =
+                members.list_arguments_of(pass, &fingerprints, |it| nodes.contains(&it));
             self.requests.push(FetchRequest {
                 fingerprints,
                 arguments,

@@ -35,6 +35,16 @@ impl Members {
 
     /// For each node of the manifest, the members of `traces` that it may have events of.
     pub fn list_arguments(&self, pass: &Pass<'_>, traces: &[u64]) -> Vec<(NodeIndex, Vec<Member>)> {
+        self.list_arguments_of(pass, traces, |_| true)
+    }
+
+    /// The same for only the nodes that pass `is_target`.
+    pub fn list_arguments_of(
+        &self,
+        pass: &Pass<'_>,
+        traces: &[u64],
+        is_target: impl Fn(NodeIndex) -> bool,
+    ) -> Vec<(NodeIndex, Vec<Member>)> {
         let traces: HashSet<&u64> = traces.iter().collect();
         let members = Vec::from_iter(
             self.members
@@ -49,7 +59,8 @@ impl Members {
             (node, own.map(|&member| member.clone()).collect())
         };
         let presences = pass.manifest.list_id_presences().into_iter();
-        presences.map(select_members).collect()
+        let targets = presences.filter(|&(node, _)| is_target(node));
+        targets.map(select_members).collect()
     }
 }
 

@@ -20,7 +20,7 @@ use crate::leaf::{Operator, Reply, ReplyMerger, SelectionKey};
 use crate::operators::find_links::{FindLinks, decode_link_frames};
 use crate::operators::select_tuples::SelectTuples;
 use futures::future::{OptionFuture, join};
-use insitu_join::links::{LinkGraph, LinkRequest, Member, MemberSearch};
+use insitu_join::links::{LinkGraph, MemberSearch};
 use insitu_model::request::PlanOverrides;
 use insitu_protocol::{NodeIndex, Task, decode};
 use insitu_query::Micros;
@@ -73,12 +73,15 @@ impl Pass<'_> {
                     return;
                 }
                 let key = SelectionKey::new(self.request.window.since);
-                let reply = (decode::<SelectTuples>(&task.parameters).ok())
-                    .and_then(|operator| self.merge_kept_replies(operator, task));
+                let reply = self.merge_kept_replies::<SelectTuples>(task);
                 let selections = Selections::new(key, reply.unwrap_or_default(), &self.manifest);
                 Box::pin(self.start_prefetch(&selections)).await;
             }
-            &PrefetchState::Linking { block_count } => self.prefetch_linked_lines(block_count),
+            PrefetchState::Linking { task, block_count } => {
+                if self.calls.list_kept_blocks(task).count() != *block_count {
+                    self.prefetch_linked_lines(task.clone());
+                }
+            }
             PrefetchState::Off | PrefetchState::Fetching { .. } => {}
         }
     }
@@ -91,7 +94,11 @@ impl Pass<'_> {
                 self.start_prefetch(counted).await
             }
             PrefetchState::Counting { .. } => self.prefetch.state = PrefetchState::Off,
-            _ => self.start_predicted_calls(),
+            PrefetchState::Off => {}
+            PrefetchState::Linking { .. } | PrefetchState::Fetching { .. } => {
+                let stragglers = std::mem::take(&mut self.prefetch.stragglers);
+                self.start_predicted_calls(stragglers);
+            }
         }
     }
 
@@ -100,11 +107,9 @@ impl Pass<'_> {
         self.calls.nodes.is_pending(node) && self.calls.nodes.get_health(node) != Health::Slow
     }
 
-    fn merge_kept_replies<O: Operator>(
-        &self,
-        operator: O,
-        task: &Task,
-    ) -> Option<Reply<O::Output>> {
+    /// `task` is an encoded `O`.
+    fn merge_kept_replies<O: Operator>(&self, task: &Task) -> Option<Reply<O::Output>> {
+        let operator: O = decode(&task.parameters).ok()?;
         let mut merger = ReplyMerger::new(operator, self.session.inventory.clone());
         for block in self.calls.list_kept_blocks(task) {
             merger.add_reply(&block.output, block.frames.clone()).ok()?;
@@ -133,8 +138,19 @@ impl Pass<'_> {
         }
         if let Some(fingerprints) = fingerprints {
             self.prefetch.fingerprints = fingerprints;
-            self.prefetch.state = PrefetchState::Linking { block_count: 0 };
-            self.start_predicted_calls();
+            self.prefetch.state = match self.build_link_operator() {
+                Some(operator) => PrefetchState::Linking {
+                    task: self.encode_task(&operator),
+                    block_count: 0,
+                },
+                None => PrefetchState::Fetching {
+                    members: Vec::new(),
+                },
+            };
+            let nodes = self.manifest.list_live_nodes();
+            let stragglers = nodes.iter().filter(|&&it| !self.manifest.is_counted(it));
+            self.prefetch.stragglers = stragglers.copied().collect();
+            self.start_predicted_calls(nodes);
         }
     }
 
@@ -155,76 +171,60 @@ impl Pass<'_> {
             .then(|| winners.iter().map(|winner| winner.fingerprint).collect())
     }
 
-    /// Starts the link round and the fetch on each counted node that has not got them yet.
-    fn start_predicted_calls(&mut self) {
-        let members = match &self.prefetch.state {
-            PrefetchState::Linking { .. } => None,
-            PrefetchState::Fetching { members } => Some(members.clone()),
-            PrefetchState::Off | PrefetchState::Counting { .. } => return,
-        };
-        let graph = LinkGraph::default();
-        let request = self.start_member_search(&graph).take_request();
-        if let Some(request) = request {
-            let nodes = self.list_link_nodes(&request).map(|node| (node, ()));
-            let arguments = nodes.collect();
-            self.start_early(&self.build_link_operator(request), arguments);
+    /// Starts the link round and the fetch on those of `nodes` that have counted. They are in increasing order.
+    fn start_predicted_calls(&mut self, mut nodes: Vec<NodeIndex>) {
+        if let Some(operator) = self.build_link_operator() {
+            let presences = self.manifest.list_id_presences().into_iter();
+            let targets = presences.filter(|&(node, presence)| {
+                operator.request.is_for_node(presence) && nodes.binary_search(&node).is_ok()
+            });
+            self.start_early(&operator, targets.map(|(node, _)| (node, ())).collect());
         }
-        self.start_predicted_fetch(members);
+        if let PrefetchState::Linking { .. } = self.prefetch.state {
+            let linked_nodes = list_linked_nodes(self);
+            nodes.retain(|node| !linked_nodes.contains(node));
+        }
+        self.start_predicted_fetch(&nodes);
     }
 
-    /// Without `members`, only on the nodes that need none.
-    fn start_predicted_fetch(&mut self, members: Option<Vec<Member>>) {
-        let skipped_nodes = match members {
-            Some(_) => BTreeSet::new(),
-            None => list_linked_nodes(self),
-        };
-        let members = Members {
-            members: members.unwrap_or_default(),
-            ..Members::default()
-        };
+    /// On those of `nodes` that have counted. They are in increasing order.
+    fn start_predicted_fetch(&mut self, nodes: &[NodeIndex]) {
+        let mut members = Members::default();
+        if let PrefetchState::Fetching { members: known } = &self.prefetch.state {
+            members.members.clone_from(known);
+        }
         let fingerprints = &self.prefetch.fingerprints;
-        let mut arguments = members.list_arguments(self, fingerprints);
-        arguments
-            .retain(|(node, _)| self.manifest.is_counted(*node) && !skipped_nodes.contains(node));
+        let is_target = |node| self.manifest.is_counted(node) && nodes.binary_search(&node).is_ok();
+        let arguments = members.list_arguments_of(self, fingerprints, is_target);
         let operator = build_fetch(self, fingerprints, self.request.window.since);
         self.start_early(&operator, arguments);
     }
 
     /// Starts the fetch on the remaining nodes once each winner has a link, since few have a second one on another node,
-    /// or once no further reply is expected. `seen_count` is the number of replies that have not sufficed.
-    fn prefetch_linked_lines(&mut self, seen_count: usize) {
-        let graph = LinkGraph::default();
-        let mut search = self.start_member_search(&graph);
-        let Some(request) = search.take_request() else {
-            self.prefetch.state = PrefetchState::Fetching {
-                members: Vec::new(),
-            };
-            return;
-        };
-        let operator = self.build_link_operator(request.clone());
-        let task = self.encode_task(&operator);
-        let block_count = self.calls.list_kept_blocks(&task).count();
-        if block_count == seen_count {
-            return;
-        }
+    /// or once no further reply to `task`, the link round's, is expected.
+    fn prefetch_linked_lines(&mut self, task: Task) {
         let is_finished =
             !(self.calls.list_outstanding_nodes(&task)).any(|node| self.is_reply_expected(node));
-        let reply = (self.merge_kept_replies(operator, &task))
+        let reply = (self.merge_kept_replies::<FindLinks<true>>(&task))
             .and_then(|reply| decode_link_frames(reply.output, &reply.frames, |_| true).ok())
             .unwrap_or_default();
         let parents = BTreeSet::from_iter(reply.links.iter().map(|link| link.parent.fingerprint));
         if !is_finished && parents.len() < self.prefetch.fingerprints.len() {
-            self.prefetch.state = PrefetchState::Linking { block_count };
+            let block_count = self.calls.list_kept_blocks(&task).count();
+            self.prefetch.state = PrefetchState::Linking { task, block_count };
             return;
         }
+        let graph = LinkGraph::default();
+        let mut search = self.start_member_search(&graph);
+        search.take_request();
         search.add_reply(reply);
         if search.take_request().is_some() {
             self.prefetch.state = PrefetchState::Off;
             return;
         }
         let (members, _) = search.finish();
-        self.start_predicted_fetch(Some(members.clone()));
         self.prefetch.state = PrefetchState::Fetching { members };
+        self.start_predicted_fetch(&Vec::from_iter(list_linked_nodes(self)));
     }
 
     fn start_member_search<'s>(&'s self, graph: &'s LinkGraph) -> MemberSearch<'s> {
@@ -233,17 +233,13 @@ impl Pass<'_> {
         MemberSearch::new(fields, &self.prefetch.fingerprints, presence, graph)
     }
 
-    fn list_link_nodes(&self, request: &LinkRequest) -> impl Iterator<Item = NodeIndex> {
-        let presences = self.manifest.list_id_presences().into_iter();
-        presences.filter_map(|(node, presence)| request.is_for_node(presence).then_some(node))
-    }
-
-    fn build_link_operator(&self, request: LinkRequest) -> FindLinks<true> {
-        FindLinks {
-            request,
+    /// That of the first link round of the predicted winners, if they need one.
+    fn build_link_operator(&self) -> Option<FindLinks<true>> {
+        Some(FindLinks {
+            request: (self.start_member_search(&LinkGraph::default())).take_request()?,
             window: self.session.leaf.get_timeline_window(),
             link_set: None,
             has_fallback: false,
-        }
+        })
     }
 }
