@@ -14,6 +14,7 @@ use insitu_query::time::MILLISECOND;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -143,6 +144,35 @@ fn straggler_that_refutes_the_prediction_changes_no_answer() {
             assert_eq!(second.list_traces(), first.list_traces());
         });
     }
+}
+
+#[test]
+fn node_that_still_fetches_a_wrong_prediction_is_asked_only_for_the_other_winners() {
+    simulate(async {
+        let fleet = create_fleet(1, &["error"]);
+        let node = CHECKOUT_NODES.start;
+        fleet.nodes[node].logs.padding.store(20_000, Relaxed);
+        let (fleet, first) = start_warm_fleet(fleet).await;
+        let delay_fetch = async {
+            sleep(ROUND_DURATION + 2 * LATENCY).await;
+            fleet.slow_down_scans(node, Duration::from_millis(200));
+            sleep(2 * ROUND_DURATION).await;
+            fleet.slow_down_scans(node, Duration::ZERO);
+        };
+        let query = run_beside_straggler(&fleet, Duration::from_millis(100));
+        let (second, ()) = join(query, delay_fetch).await;
+        assert!(
+            second.elapsed > Duration::from_millis(200),
+            "{:?}",
+            second.elapsed
+        );
+        let [first_bytes, second_bytes] =
+            [first, second].map(|answer| get_coordinator_bytes(&answer, Round::Fetch));
+        assert!(
+            second_bytes < first_bytes * 3 / 2,
+            "{first_bytes} {second_bytes}"
+        );
+    });
 }
 
 #[test]

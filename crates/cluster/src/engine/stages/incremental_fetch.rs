@@ -11,7 +11,7 @@ use crate::leaf::{Reply, ReplyMerger};
 use crate::operators::fetch_traces::{FetchTraces, FetchedLines};
 use insitu_join::links::{LinkGraph, Member};
 use insitu_memory::Purpose;
-use insitu_protocol::{Block, NodeIndex, decode};
+use insitu_protocol::{Block, CallMode, NodeIndex, decode};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// An earlier fetch is used again only if one of this many of its traces is still a winner, since the client decodes
@@ -23,6 +23,8 @@ const MAX_SHARES_PER_BRANCH: u64 = 8;
 /// The lines of some traces on all nodes of the manifest, and maybe lines of former winners.
 pub(super) struct IncrementalFetch<'f> {
     fingerprints: &'f [u64],
+    /// See [`crate::engine::pass::Context::fetched_sets`].
+    earlier_sets: Vec<Vec<u64>>,
     build_operator: &'f (dyn Fn(&[u64]) -> FetchTraces + Sync),
     merger: ReplyMerger<FetchTraces>,
     /// The nodes whose requests are not known yet.
@@ -42,10 +44,11 @@ impl<'f> IncrementalFetch<'f> {
         fingerprints: &'f [u64],
         build_operator: &'f (dyn Fn(&[u64]) -> FetchTraces + Sync),
     ) -> Self {
-        // The replies to a wrong prediction have the lines of most winners.
-        if pass.prefetch.fingerprints != fingerprints {
-            let predicted = std::mem::take(&mut pass.prefetch).fingerprints;
-            (pass.context.fetched_sets.lock()).extend((!predicted.is_empty()).then_some(predicted));
+        let mut earlier_sets = pass.context.fetched_sets.lock().clone();
+        // The calls of a right prediction are those of this fetch.
+        match pass.prefetch.fingerprints == fingerprints {
+            true => earlier_sets.retain(|earlier| earlier != fingerprints),
+            false => pass.prefetch = Prefetch::default(),
         }
         let operator = FetchTraces {
             max_bytes: PAGE_BYTES,
@@ -53,6 +56,7 @@ impl<'f> IncrementalFetch<'f> {
         };
         IncrementalFetch {
             fingerprints,
+            earlier_sets,
             build_operator,
             merger: ReplyMerger::new(operator, pass.session.inventory.clone()),
             unplanned_nodes: pass.manifest.list_live_nodes().into_iter().collect(),
@@ -95,10 +99,6 @@ impl<'f> IncrementalFetch<'f> {
             if !branches.is_empty() {
                 let reply = self.fetch_large_branches(pass, &request, branches).await;
                 self.merger.add_decoded(reply);
-            }
-            let mut fetched_sets = pass.context.fetched_sets.lock();
-            if pass.calls.keeps_blocks && !fetched_sets.contains(&request.fingerprints) {
-                fetched_sets.push(request.fingerprints);
             }
         }
         pass.calls.end_early_calls();
@@ -157,8 +157,7 @@ impl<'f> IncrementalFetch<'f> {
     ) {
         // The nodes by the fingerprints that they have yet to answer for.
         let mut groups = BTreeMap::from([(self.fingerprints.to_vec(), nodes)]);
-        let earlier_sets = pass.context.fetched_sets.lock().clone();
-        for earlier in &earlier_sets {
+        for earlier in &self.earlier_sets {
             let earlier_set = BTreeSet::from_iter(earlier);
             let count_shared = |others: &[u64]| {
                 others
@@ -178,10 +177,21 @@ impl<'f> IncrementalFetch<'f> {
                 lacking_all.flat_map(|(_, nodes)| nodes.iter().copied()),
             );
             let arguments = members.list_arguments_of(pass, earlier, |it| nodes.contains(&it));
+            let operator = (self.build_operator)(earlier);
             let (reply, answered) =
-                pass.gather_kept((self.build_operator)(earlier), arguments, is_oversized);
+                pass.gather_kept(operator.clone(), arguments.clone(), is_oversized);
             self.merger.add_decoded(reply);
-            let answered = BTreeSet::from_iter(answered);
+            let mut answered = BTreeSet::from_iter(answered);
+            // A node that still works on the earlier fetch would otherwise read those lines twice.
+            if earlier != self.fingerprints {
+                let arguments = retain_outstanding(pass, &operator, arguments);
+                answered.extend(arguments.iter().map(|(node, _)| node));
+                self.requests
+                    .extend((!arguments.is_empty()).then(|| FetchRequest {
+                        fingerprints: earlier.clone(),
+                        arguments,
+                    }));
+            }
             for (mut missing, nodes) in std::mem::take(&mut groups) {
                 groups
                     .entry(missing.clone())
@@ -198,12 +208,36 @@ impl<'f> IncrementalFetch<'f> {
         for (fingerprints, nodes) in groups {
             let arguments =
                 members.list_arguments_of(pass, &fingerprints, |it| nodes.contains(&it));
+            record_fetched_set(pass, &fingerprints);
             self.requests.push(FetchRequest {
                 fingerprints,
                 arguments,
             });
         }
     }
+}
+
+/// Lets a later fetch use the replies to one of `fingerprints`, also those that have not arrived yet.
+pub(super) fn record_fetched_set(pass: &Pass<'_>, fingerprints: &[u64]) {
+    let mut fetched_sets = pass.context.fetched_sets.lock();
+    if pass.calls.keeps_blocks && !fetched_sets.iter().any(|known| known == fingerprints) {
+        fetched_sets.push(fingerprints.to_vec());
+    }
+}
+
+/// Those of `arguments` whose nodes already owe a reply to them and `operator`.
+fn retain_outstanding(
+    pass: &Pass<'_>,
+    operator: &FetchTraces,
+    mut arguments: Vec<(NodeIndex, Vec<Member>)>,
+) -> Vec<(NodeIndex, Vec<Member>)> {
+    let task = pass.encode_task(operator);
+    let is_owed = |target| (pass.calls.find_outstanding(CallMode::Later, &task, target)).is_some();
+    arguments.retain(|(node, _)| pass.calls.nodes.is_pending(*node));
+    let targets = pass.build_targets(arguments.clone());
+    let nodes = BTreeSet::from_iter(targets.iter().filter(|it| is_owed(*it)).map(|it| it.node));
+    arguments.retain(|(node, _)| nodes.contains(node));
+    arguments
 }
 
 /// The live nodes that may have events which a link leads to.

@@ -5,7 +5,7 @@
 //! is the same, so a wrong prediction costs only time. The pattern has no absence, so a predicted winner does match.
 //! See journal/design/prefetch.md.
 
-use super::incremental_fetch::list_linked_nodes;
+use super::incremental_fetch::{list_linked_nodes, record_fetched_set};
 use super::joins::join_newest_tuples;
 use super::members::Members;
 use super::selections::{Selections, build_filter, build_semi_join, plan_filter};
@@ -137,6 +137,7 @@ impl Pass<'_> {
             self.prefetch.filter = Some((plan, batches.collect(), filter));
         }
         if let Some(fingerprints) = fingerprints {
+            record_fetched_set(self, &fingerprints);
             self.prefetch.fingerprints = fingerprints;
             self.prefetch.state = match self.build_link_operator() {
                 Some(operator) => PrefetchState::Linking {
