@@ -23,8 +23,8 @@ pub(super) enum PrefetchState {
     Off,
     /// The first round, whose task is `task`, is running. `nodes` are expected to have the tuples.
     Counting { task: Task, nodes: Vec<NodeIndex> },
-    /// The fetch has started, except on the nodes that need the links. `block_count` replies to `task` had too few of
-    /// those.
+    /// The fetch has started, except on the nodes that need the links. `task` is the link round's, which had
+    /// `block_count` replies when it was last found unfinished.
     Linking { task: Task, block_count: usize },
     /// The fetch has started on all nodes.
     Fetching { members: Vec<Member> },

@@ -23,6 +23,8 @@ const NODE_COUNT: usize = 70;
 const PAYMENT_NODES: Range<usize> = 17..20;
 const CHECKOUT_NODES: Range<usize> = 20..22;
 const GATEWAY_NODES: Range<usize> = 22..25;
+/// It logs each pair again, at another time.
+const ROUTER: usize = 26;
 /// It is no relay of node 0, and has no tuples unless a test adds some.
 const STRAGGLER: usize = 45;
 /// Each has two retries, which are enough for a semi-join.
@@ -43,7 +45,7 @@ fn create_fleet(seed: u64, straggler_words: &[&'static str]) -> Fleet {
         let checkout_node = rng.random_range(CHECKOUT_NODES);
         lines.extend((trace % TRACES_PER_ERROR == 0).then_some((checkout_node, "error")));
         if trace >= TRACE_COUNT - FULL_TRACE_COUNT {
-            lines.push((checkout_node, "routed"));
+            lines.extend([checkout_node, ROUTER].map(|node| (node, "routed")));
             lines.push((rng.random_range(GATEWAY_NODES), "proxied"));
             lines.push((rng.random_range(0..NODE_COUNT), "ok"));
         }
@@ -118,7 +120,23 @@ fn only_a_straggler_is_asked_after_its_count() {
     simulate(async {
         let (fleet, first) = start_warm_fleet(create_fleet(1, &[])).await;
         let delay = Duration::from_millis(150);
-        let second = run_beside_straggler(&fleet, delay).await;
+        let count_calls = || {
+            fleet
+                .get_metrics(GATEWAY_NODES.start)
+                .call_count
+                .load(Relaxed)
+        };
+        let earlier_call_count = count_calls();
+        let delay_links = async {
+            sleep(ROUND_DURATION + 2 * LATENCY).await;
+            fleet.slow_down_scans(ROUTER, 2 * LATENCY);
+        };
+        let (second, ()) = join(run_beside_straggler(&fleet, delay), delay_links).await;
+        assert_eq!(
+            count_calls() - earlier_call_count,
+            2,
+            "a count and one fetch"
+        );
         // Its count, its fetch, and the client's connection and query. Without a prefetch, two more rounds would follow.
         assert!(
             second.elapsed < delay + 3 * ROUND_DURATION + LATENCY,

@@ -24,7 +24,6 @@ use insitu_join::links::{LinkGraph, MemberSearch};
 use insitu_model::request::PlanOverrides;
 use insitu_protocol::{NodeIndex, Task, decode};
 use insitu_query::Micros;
-use std::collections::BTreeSet;
 
 /// The prefetch starts once at most one node in this many still counts, since each of those needs calls of its own.
 const NODES_PER_STRAGGLER: usize = 32;
@@ -201,20 +200,17 @@ impl Pass<'_> {
         self.start_early(&operator, arguments);
     }
 
-    /// Starts the fetch on the remaining nodes once each winner has a link, since few have a second one on another node,
-    /// or once no further reply to `task`, the link round's, is expected.
+    /// Starts the fetch on the remaining nodes once no further reply to `task`, the link round's, is expected. Each
+    /// further node that logs a pair extends its link's times, which are part of those nodes' arguments.
     fn prefetch_linked_lines(&mut self, task: Task) {
-        let is_finished =
-            !(self.calls.list_outstanding_nodes(&task)).any(|node| self.is_reply_expected(node));
-        let reply = (self.merge_kept_replies::<FindLinks<true>>(&task))
-            .and_then(|reply| decode_link_frames(reply.output, &reply.frames, |_| true).ok())
-            .unwrap_or_default();
-        let parents = BTreeSet::from_iter(reply.links.iter().map(|link| link.parent.fingerprint));
-        if !is_finished && parents.len() < self.prefetch.fingerprints.len() {
+        if (self.calls.list_outstanding_nodes(&task)).any(|node| self.is_reply_expected(node)) {
             let block_count = self.calls.list_kept_blocks(&task).count();
             self.prefetch.state = PrefetchState::Linking { task, block_count };
             return;
         }
+        let reply = (self.merge_kept_replies::<FindLinks<true>>(&task))
+            .and_then(|reply| decode_link_frames(reply.output, &reply.frames, |_| true).ok())
+            .unwrap_or_default();
         let graph = LinkGraph::default();
         let mut search = self.start_member_search(&graph);
         search.take_request();
