@@ -120,23 +120,14 @@ fn only_a_straggler_is_asked_after_its_count() {
     simulate(async {
         let (fleet, first) = start_warm_fleet(create_fleet(1, &[])).await;
         let delay = Duration::from_millis(150);
-        let count_calls = || {
-            fleet
-                .get_metrics(GATEWAY_NODES.start)
-                .call_count
-                .load(Relaxed)
-        };
-        let earlier_call_count = count_calls();
+        let gateway = &fleet.nodes[GATEWAY_NODES.start].logs;
+        let first_id_count = gateway.looked_up_id_count.swap(0, Relaxed);
         let delay_links = async {
             sleep(ROUND_DURATION + 2 * LATENCY).await;
             fleet.slow_down_scans(ROUTER, 2 * LATENCY);
         };
         let (second, ()) = join(run_beside_straggler(&fleet, delay), delay_links).await;
-        assert_eq!(
-            count_calls() - earlier_call_count,
-            2,
-            "a count and one fetch"
-        );
+        assert_eq!(gateway.looked_up_id_count.load(Relaxed), first_id_count);
         // Its count, its fetch, and the client's connection and query. Without a prefetch, two more rounds would follow.
         assert!(
             second.elapsed < delay + 3 * ROUND_DURATION + LATENCY,
@@ -167,29 +158,18 @@ fn straggler_that_refutes_the_prediction_changes_no_answer() {
 #[test]
 fn node_that_still_fetches_a_wrong_prediction_is_asked_only_for_the_other_winners() {
     simulate(async {
-        let fleet = create_fleet(1, &["error"]);
-        let node = CHECKOUT_NODES.start;
-        fleet.nodes[node].logs.padding.store(20_000, Relaxed);
-        let (fleet, first) = start_warm_fleet(fleet).await;
+        let (fleet, _) = start_warm_fleet(create_fleet(1, &["error"])).await;
+        let node = STRAGGLER + 1;
+        let take_id_count = || fleet.nodes[node].logs.looked_up_id_count.swap(0, Relaxed);
+        let first_count = take_id_count();
         let delay_fetch = async {
             sleep(ROUND_DURATION + 2 * LATENCY).await;
             fleet.slow_down_scans(node, Duration::from_millis(200));
-            sleep(2 * ROUND_DURATION).await;
-            fleet.slow_down_scans(node, Duration::ZERO);
         };
         let query = run_beside_straggler(&fleet, Duration::from_millis(100));
-        let (second, ()) = join(query, delay_fetch).await;
-        assert!(
-            second.elapsed > Duration::from_millis(200),
-            "{:?}",
-            second.elapsed
-        );
-        let [first_bytes, second_bytes] =
-            [first, second].map(|answer| get_coordinator_bytes(&answer, Round::Fetch));
-        assert!(
-            second_bytes < first_bytes * 3 / 2,
-            "{first_bytes} {second_bytes}"
-        );
+        join(query, delay_fetch).await;
+        // The 20 predicted winners, and one other.
+        assert_eq!(take_id_count() * 20, first_count * 21);
     });
 }
 

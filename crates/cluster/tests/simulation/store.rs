@@ -54,6 +54,8 @@ pub struct Logs {
     pub awaited_windows: parking_lot::Mutex<Vec<Window>>,
     /// The windows that were searched for pairs.
     pub pair_windows: parking_lot::Mutex<Vec<Window>>,
+    /// The number of IDs whose events were looked up.
+    pub looked_up_id_count: AtomicUsize,
     /// Each snapshot that may defer its check does so.
     pub defers_checks: AtomicBool,
     /// The logs before an edit, which such snapshots show until a check has run.
@@ -512,6 +514,7 @@ impl LinkSnapshot for StoreSnapshot {
         steps: &[StepScan],
         visit: &(dyn Fn(&FoundEvent<'_>) -> ControlFlow<()> + Sync),
     ) {
+        self.logs.looked_up_id_count.fetch_add(ids.len(), Relaxed);
         let ids: std::collections::HashSet<Id> = ids.iter().copied().collect();
         for (index, event) in self.list_events() {
             if window.contains(event.time) && ids.contains(&event.get_primary_id()) {
