@@ -12,7 +12,8 @@ const START_TIME: i64 = 1_700_000_000 * SECOND;
 /// Each of `error_count` errors has its stack frame after `distance` lines of another thread, and half as many follow that.
 fn create_log(error_count: usize, distance: usize) -> String {
     let messages = (0..error_count).flat_map(|number| {
-        let list_others = |count| std::iter::repeat_n("INFO (task-2) polled".to_owned(), count);
+        let list_others =
+            |count| std::iter::repeat_n(format!("INFO (task-2) polled {:x<500}", ""), count);
         [format!(
             "ERROR (task-1) a.LockException: held by host{number}"
         )]
@@ -39,8 +40,8 @@ fn find_gaps(store: &dyn LogStore, filter: &str, window: Window) -> (Vec<Window>
 
 #[test]
 fn only_blocks_with_a_possible_match_are_read() {
-    const ERROR_COUNT: usize = 30;
-    const DISTANCE: usize = 4_000;
+    const ERROR_COUNT: usize = 22;
+    const DISTANCE: usize = 400;
     let content = create_log(ERROR_COUNT, DISTANCE);
     let get_time = |number: usize| START_TIME + (number * (DISTANCE / 2 * 3 + 2)) as i64 * SECOND;
     let create_gap = |first: usize, last: usize| Window {
@@ -86,7 +87,7 @@ fn only_blocks_with_a_possible_match_are_read() {
 fn a_frame_far_from_its_error_is_a_gap() {
     for name in ["app.log", "app.log.1.gz"] {
         let (logs, index) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-        write_log(&logs.path().join(name), create_log(1, 60_000).as_bytes());
+        write_log(&logs.path().join(name), create_log(1, 6_000).as_bytes());
         let store = open_indexed(logs.path(), create_index_config(index.path()));
         // Neither the frame nor the block before it has a word of the filter.
         assert_eq!(
