@@ -35,10 +35,14 @@ The last row's three changes were not timed apart. The first removed the merging
 
 Cold on 8 cores, the last row took 1.2, 1.5 and 1.9 s and read 95 MB. `level:error` took 0.23 s and 4.7 MB. One hour took 3.4 s of CPU, of which most reads the quiet streams and the ends.
 
+**A week, extrapolated.** About 220 segments of one stream take 0.35 MB each without details, 36 mixed ones 1.6 MB, and the window's ends 80 MB: 210 MB, or 1.7 s. Their 2.9 million templates take about 8 s of CPU.
+Errors would be lossy in such a window, which only the tests have run.
+
 **Accuracy.** Against a scan of 2.4 hours, which is `truncated` too, 81 of the top 100 counts were equal. The 11 that differed by over 0.5% were all higher, since the scan evicts variants before they merge. One of them, `ignored a failure of <*>`,
 is higher because rare endings merge sooner in a part. The rollups left out 201,385 of 11 million events, and the scan 242,954.
 
 **Costs.** Templates are about 9% of a backfill's profile: masking 5%, and the tables the rest. `split_context` was 1.8% until it first looked for a bracket.
+Side by side on two recent hours of seed 5, the backfill took 67.8 s of CPU in place of 61.8, and the index 6.52% in place of 6.33%.
 `--new-since` in a past day listed 33 templates where a scan listed 135, since the bound on a count's error is the sum over all streams' segments.
 
 ## What failed
