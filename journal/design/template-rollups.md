@@ -42,7 +42,7 @@ Errors would be lossy in such a window, which only the tests have run.
 is higher because rare endings merge sooner in a part. The rollups left out 201,385 of 11 million events, and the scan 242,954.
 
 **Costs.** Templates are about 9% of a backfill's profile: masking 5%, and the tables the rest. `split_context` was 1.8% until it first looked for a bracket.
-Side by side on two recent hours of seed 5, the backfill took 67.8 s of CPU in place of 61.8, and the index 6.52% in place of 6.33%.
+Side by side on two recent hours of seed 5, two backfills took 67.8 and 73.4 s of CPU in place of 61.8 and 57.4, on a saturated machine. That is 10% and 28% more, and the second is not explained. The index had 6.52% and 6.46% in place of 6.33% and 6.35%.
 `--new-since` in a past day listed 33 templates where a scan listed 135, since the bound on a count's error is the sum over all streams' segments.
 
 ## What failed
