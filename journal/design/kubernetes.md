@@ -34,6 +34,23 @@ Three claims exist: a Node has this agent, exists, or is deleted. Each names the
 
 Unknown labels are an `ambiguous` gap, not an `unreadable` one, because that also makes the log's own matches `possible`: `not pod_labels.app:x` matches such a pod. The gap needs an event that passes the rest of the filter, so `namespace:shop pod_labels.app:x` is not affected by a static pod. A query that names no label pays one walk over its predicates.
 
+## The logs of deleted pods
+
+| Option | Result |
+| --- | --- |
+| The agent reads the links beside the kubelet's files | An earlier trial counted 14,000 of 12,000 lines, since the kubelet's gzip copy is another inode. The links also hold the uncompressed bytes of running pods |
+| The agent reads only the links, mounted at `/var/log/pods` | No path changes. But while the sidecar is down, new files are missing from a `complete` answer |
+| The agent makes the links | It would need a writable `/var/log` beside its credential and its port |
+| **Links that no source reads mirror the kubelet's files, and move to a directory that is read once the kubelet has none of the container's** | Chosen. No line is ever in two read files, a running pod costs no space, and each failure of the sidecar is a `deleted` gap. It keeps no more of a container than the kubelet did, and `path` changes |
+
+- The sidecar polls twice a second and has no state but the files, so it needs no recovery from a lost inotify event.
+- The kubelet deletes a container's live file first. So a rotation that vanishes while the live file exists is retention, and its link goes too. Otherwise the link stays.
+- My first test of event IDs passed with one line in each file, and failed with five: a dated generation's ID is a hash of its stream's path and its first line, and only for the others does the agent remember the inode. The hash now leaves out the component `.insitu-kept`, so the IDs need no state.
+- Each source gets a second glob for the kept directory, and so keeps its format and its group. A group that reaches the pods in another way, as through `/var/log/containers`, is refused.
+- A deleted pod's labels were dropped by the first listing without its files, which can fall between the deletion and the move. They now stay for at least 10 minutes.
+
+On the real kubelet, a pod with a compressed rotation, a plain one and a live file had 10,001 lines with the same IDs before and after its deletion.
+
 ## The chart
 
 - Agents use the Node's network, since the roster has their addresses. Registrars are behind headless Services, with volumes: three that all lose their state would start a second roster.
@@ -44,6 +61,8 @@ Unknown labels are an `ambiguous` gap, not an `unreadable` one, because that als
 
 ## Measurements
 
-`acceptance.sh` on Kubernetes 1.34.3, with two Nodes in namespaces and a debug build, on a machine with a load of about 90, one run: the cluster is up after 8 s, `helm install --wait` takes 10 s, and the whole script 173 s. Of that, 50 s are the wait for a Secret's update, and 50 s that for `NotReady`.
+`acceptance.sh` on Kubernetes 1.34.3, with two Nodes in namespaces and a debug build, on a machine with a load of about 90, one run: the cluster is up after 8 s, `helm install --wait` takes 10 s, and the whole script 173 s, or 210 s with the later checks. Of that, 50 s are the wait for a Secret's update, and 50 s that for `NotReady`.
+
+In that later run, an agent had 15 MB of anonymous memory, a registrar 9 MB and the sidecar 2.5 MB.
 
 What failed on the way: rustls refuses an API server whose certificate is its own authority, which Go accepts, so the test cluster has a separate one. While it did, each registrar logged 7 warnings a second for two waiting agents; it now logs one in 10 s.

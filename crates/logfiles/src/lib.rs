@@ -42,6 +42,7 @@ mod hard_links;
 #[cfg(test)]
 mod histories;
 mod identity;
+mod kept;
 mod links;
 mod mark;
 mod mounts;
@@ -66,6 +67,7 @@ pub use discovery::MAX_FILE_COUNT;
 pub use error::{CatalogError, GlobError, Problem, ReadError, SkippedFile};
 pub use generation::Generation;
 pub use identity::{Original, Repetition};
+pub use kept::get_kept_directory;
 pub use mark::ContentMark;
 pub use names::may_be_log;
 pub use pattern::SourcePaths;

@@ -1,12 +1,17 @@
 //! The labels of a node's pods, which become the fields `pod_labels.NAME` of their containers' events.
 
 use insitu_logfiles::Listing;
+use insitu_query::Micros;
 use insitu_query::filter::POD_LABELS_NAME;
+use insitu_query::time::{MINUTE, get_current_time};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashSet};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+/// Kept logs reappear within this time of their pod's deletion.
+const MIN_RETENTION: Micros = 10 * MINUTE;
 
 /// By the name of the pod's log directory, `NAMESPACE_POD_UID`.
 pub type Pods = BTreeMap<String, Pod>;
@@ -15,8 +20,8 @@ pub type Pods = BTreeMap<String, Pod>;
 pub struct Pod {
     /// The last ones that the API server has reported.
     pub labels: BTreeMap<String, String>,
-    /// Its labels are kept for as long as it has logs.
-    pub is_deleted: bool,
+    /// When the agent learned that the pod is deleted. Its labels stay for as long as it has logs.
+    pub deletion_time: Option<Micros>,
 }
 
 #[derive(Debug, Default)]
@@ -73,6 +78,9 @@ impl PodLabels {
         let paths = listing.streams.iter().map(|stream| &stream.path);
         let paths = paths.chain(listing.empty_files.iter().map(|(path, _)| path));
         let directories: HashSet<&str> = paths.filter_map(|it| get_pod_directory(it)).collect();
-        (self.pods.write()).retain(|name, pod| !pod.is_deleted || directories.contains(&**name));
+        let horizon = get_current_time() - MIN_RETENTION;
+        self.pods.write().retain(|name, pod| {
+            pod.deletion_time.is_none_or(|time| time > horizon) || directories.contains(&**name)
+        });
     }
 }

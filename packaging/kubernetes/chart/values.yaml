@@ -23,6 +23,17 @@ agent:
     requests: {cpu: 50m, memory: 128Mi}
     limits: {memory: 1Gi}
 
+# Keeps the logs of deleted pods on their Node. It adds a container that can write to the Node's /var/log.
+keepPodLogs:
+  enabled: false
+  maxAge: 1d
+  maxSize: 1GiB
+  # Keep it above the kubelet's eviction thresholds, which are 10% and 15% by default.
+  minFreePercent: 20
+  resources:
+    requests: {cpu: 10m, memory: 16Mi}
+    limits: {memory: 128Mi}
+
 registrar:
   # Empty for the cluster's default.
   storageClassName: ""

@@ -154,6 +154,50 @@ test_upgrade() {
     check_query '.status == "complete" and .count.total == 1' search '"added source"'
 }
 
+# Prints the IDs of the events that match the filter $1.
+list_event_ids() {
+    kubectl -n insitu exec deploy/insitu-serve -- insitu search "$1" --limit all --output ndjson | jq --raw-output '.id // empty'
+}
+
+test_kept_logs() {
+    helm upgrade insitu packaging/kubernetes/chart --namespace insitu --reuse-values --wait \
+        --set keepPodLogs.enabled=true,keepPodLogs.minFreePercent=1 >/dev/null
+    kubectl -n insitu rollout status daemonset insitu-agent >/dev/null
+    # Each batch fills a file, so the kubelet ends with a compressed rotation, a plain one and the live file.
+    # shellcheck disable=SC2016 # The pod's shell expands it.
+    start_pod batch-0 app=batch 'for batch in 1 2; do seq 5000 | sed "s/^/batch $batch line /"; sleep 8; done; echo last line'
+    wait_until "a compressed rotation" run_on_node 2 sh -c 'ls /var/log/pods/default_batch-0_*/*/*.gz'
+    wait_for_query '.status == "complete" and .count.total == 10001' search pod:batch-0 --limit 1
+    list_event_ids pod:batch-0 >ids-before
+    (($(sort --unique ids-before | wc --lines) == 10001)) || fail "expected 10001 distinct event IDs"
+    kubectl delete pod batch-0
+    wait_until "the kubelet's deletion" run_on_node 2 sh -c '! ls /var/log/pods/default_batch-0_*/*/*'
+    wait_for_query '.status == "complete" and .count.total == 10001
+        and all(.coverage.nodes[].gaps[]; .reason != "deleted" or (.path | contains("batch-0") | not))' search pod_labels.app:batch --limit 1
+    list_event_ids pod:batch-0 | cmp - ids-before
+}
+
+test_service_with_tls() {
+    openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=insitu.insitu.svc -keyout serve.key -out serve.crt 2>/dev/null
+    kubectl -n insitu create secret tls serve-tls --cert serve.crt --key serve.key
+    printf '[[query]]\nname = "errors"\nsearch = "level:error"\n' >rules.toml
+    helm upgrade insitu packaging/kubernetes/chart --namespace insitu --reuse-values --wait \
+        --set serve.tlsSecret=serve-tls --set-file serve.rules=rules.toml >/dev/null
+    # No kube-proxy runs, so the request goes to the Service's endpoint.
+    local address token
+    address=$(kubectl -n insitu get endpointslices -l kubernetes.io/service-name=insitu -o json |
+        jq --raw-output '.items[].endpoints[] | select(.conditions.ready).addresses[0]')
+    token=$(kubectl -n insitu get secret insitu-serve -o jsonpath='{.data.token}' | base64 -d)
+    curl --fail --silent --show-error --cacert serve.crt --resolve "insitu.insitu.svc:7480:$address" \
+        --header "Authorization: Bearer $token" https://insitu.insitu.svc:7480/api/services | grep --quiet gateway
+}
+
+# They return with their volumes, and with new addresses.
+test_restarted_registrars() {
+    kubectl -n insitu delete pods -l app.kubernetes.io/component=registrar
+    wait_for_statuses complete "node-1 complete, node-2 complete"
+}
+
 test_silent_node() {
     stop_node 2
     wait_until "NotReady" kubectl wait --for condition=Ready=Unknown --timeout 1s node/node-2
@@ -188,7 +232,8 @@ install -D "$2" dist/insitu-test-linux-static
 install -D "$2" bin/insitu
 PATH=$PWD/bin:$PATH
 prepare_nodes >/dev/null
-for name in installation request_across_sources pod_labels web_ui refused_tokens deleted_pod upgrade silent_node deleted_node node_without_agent; do
+for name in installation request_across_sources pod_labels web_ui refused_tokens deleted_pod upgrade kept_logs service_with_tls \
+    restarted_registrars silent_node deleted_node node_without_agent; do
     echo "== $name (at $SECONDS s)"
     "test_$name"
 done

@@ -2,7 +2,7 @@
 //! inventory and a config. The running agent then has the registrars admit it.
 
 use super::{pid_file, systemd};
-use crate::config::{Address, Name};
+use crate::config::{Address, Name, merge_tables};
 use crate::deployment::{AGENT_CONFIG_FILE_NAME, CREDENTIAL_FILE_NAME, INVENTORY_FILE_NAME};
 use crate::registry_client::{RegistryClient, RegistryError, list_registrars};
 use anyhow::{Context, bail, ensure};
@@ -29,6 +29,7 @@ pub struct PoolNode {
     pub address: Address,
     pub state_directory: PathBuf,
     pub log_directory: Option<PathBuf>,
+    pub kept_pod_logs: Option<PathBuf>,
 }
 
 impl PoolNode {
@@ -184,6 +185,13 @@ impl PoolNode {
         if let Some(directory) = &self.log_directory {
             let directory = toml::Value::try_from(std::path::absolute(directory)?)?;
             table.insert("log_directory".into(), directory);
+        }
+        if let Some(directory) = &self.kept_pod_logs {
+            let directory = toml::Value::try_from(std::path::absolute(directory)?)?;
+            merge_tables(
+                &mut table,
+                toml::toml! { kubernetes = { kept_pod_logs = directory } },
+            );
         }
         Ok(format!("{CONFIG_COMMENT}{}", toml::to_string(&table)?))
     }

@@ -14,7 +14,7 @@ mod systemd;
 use crate::config::AgentFile;
 use crate::deployment::ADOPTED_INVENTORY_FILE_NAME;
 use crate::host;
-use crate::kubernetes::{ApiClient, start_pod_watch};
+use crate::kubernetes::{ApiClient, add_kept_paths, start_pod_watch};
 use anyhow::{Context, anyhow, ensure};
 use insitu_cluster::{AgentConfig, Limits, run_agent};
 use insitu_memory::MemoryPool;
@@ -183,12 +183,15 @@ fn build_store_config(
         .into_iter()
         .chain(node.labels.clone())
         .collect();
-    let sources = config.resolve_sources(
+    let mut sources = config.resolve_sources(
         config
             .log_directory
             .as_deref()
             .context("log_directory is not resolved")?,
     )?;
+    if let Some(directory) = &config.kubernetes.kept_pod_logs {
+        add_kept_paths(&mut sources, directory)?;
+    }
     logging::check_audit_exclusion(&sources, &config.state_directory)?;
     Ok(StoreConfig {
         node: node.name.clone(),

@@ -40,6 +40,10 @@ pub struct Arguments {
     #[arg(long, value_name = "DIR", conflicts_with = "config")]
     log_directory: Option<PathBuf>,
 
+    /// Sets the pool's `kubernetes.kept_pod_logs`
+    #[arg(long, value_name = "DIR", conflicts_with = "config")]
+    kept_pod_logs: Option<PathBuf>,
+
     /// Run as a child of `insitu local`: take the listening socket from stdin, and die with this process
     #[arg(long, value_name = "PID", hide = true)]
     parent: Option<i32>,
@@ -55,6 +59,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
             state_directory: Some(state_directory),
             log_directory,
             service_account_token_file,
+            kept_pod_logs,
             ..
         } => {
             let node = PoolNode {
@@ -64,6 +69,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
                 address,
                 state_directory,
                 log_directory,
+                kept_pod_logs,
             };
             let (config_path, setup) = super::block_on(node.prepare())?;
             (config_path, Some(setup))

@@ -8,6 +8,7 @@ mod departures;
 mod generate;
 mod helm_values;
 mod init;
+mod keep_pod_logs;
 mod local;
 mod mcp;
 mod node;
@@ -62,6 +63,8 @@ pub enum Command {
     Completions(completions::Arguments),
     /// Run the daemon that indexes this server's logs and answers queries
     Agent(agent::Arguments),
+    /// Keep the logs of a Kubernetes Node's deleted pods, by hard links
+    KeepPodLogs(keep_pod_logs::Arguments),
     /// Generate a live fleet, start its agents, run a query and serve the web UI
     Demo(demo::Arguments),
     /// Start a cluster on this machine, with one agent for each subdirectory of logs
@@ -102,6 +105,7 @@ impl Command {
             Command::Mcp(arguments) => mcp::run(arguments),
             Command::Completions(arguments) => completions::run(arguments),
             Command::Agent(arguments) => agent::run(arguments),
+            Command::KeepPodLogs(arguments) => block_on(keep_pod_logs::run(arguments)),
             Command::Demo(arguments) => block_on(demo::run(arguments)),
             Command::Local(arguments) => block_on(local::run(arguments)),
             Command::Check(arguments) => check::run(arguments),

@@ -78,6 +78,8 @@ pub struct KubernetesTable {
     pub api_server: Option<String>,
     /// Has the files `token` and `ca.crt`.
     pub credential_directory: PathBuf,
+    /// The directory of `insitu keep-pod-logs`. The sources below it also read what that has kept.
+    pub kept_pod_logs: Option<PathBuf>,
 }
 
 const DEFAULT_CLOCK_SKEW: Micros = 500 * MILLISECOND;
@@ -128,6 +130,7 @@ impl Default for KubernetesTable {
         KubernetesTable {
             pod_labels: false,
             api_server: None,
+            kept_pod_logs: None,
             credential_directory: "/var/run/secrets/kubernetes.io/serviceaccount".into(),
         }
     }
@@ -149,7 +152,14 @@ impl AgentFile {
             &mut file.kubernetes.credential_directory,
             log_directory,
         ];
-        for path in paths.into_iter().chain(&mut file.index.directory) {
+        let optional_paths = [
+            &mut file.index.directory,
+            &mut file.kubernetes.kept_pod_logs,
+        ];
+        for path in paths
+            .into_iter()
+            .chain(optional_paths.into_iter().flatten())
+        {
             *path = directory.join(&path).components().collect();
         }
         Ok(file)

@@ -2,6 +2,8 @@
 
 use super::client::ApiClient;
 use super::watch::{Change, Metadata};
+use insitu_query::Micros;
+use insitu_query::time::get_current_time;
 use insitu_storage::{Pod, PodLabels, Pods};
 use insitu_trust::{Visibility, write_atomically};
 use std::path::{Path, PathBuf};
@@ -11,12 +13,15 @@ use tokio::sync::Notify;
 const FILE_NAME: &str = "pod-labels.json";
 
 /// Also returns the name of the pod's log directory.
-fn convert_pod(metadata: Metadata, is_deleted: bool) -> (String, Pod) {
+fn convert_pod(metadata: Metadata, deletion_time: Option<Micros>) -> (String, Pod) {
     let uid = metadata.annotations.static_uid.unwrap_or(metadata.uid);
     let (namespace, name, labels) = (metadata.namespace, metadata.name, metadata.labels);
     (
         format!("{namespace}_{name}_{uid}"),
-        Pod { labels, is_deleted },
+        Pod {
+            labels,
+            deletion_time,
+        },
     )
 }
 
@@ -25,12 +30,14 @@ fn apply_change(labels: &PodLabels, change: Change) -> bool {
     let pods = match change {
         Change::Listed(all) => {
             let mut pods = labels.copy_pods();
-            pods.values_mut().for_each(|pod| pod.is_deleted = true);
-            pods.extend(all.into_iter().map(|it| convert_pod(it, false)));
+            for pod in pods.values_mut() {
+                pod.deletion_time.get_or_insert_with(get_current_time);
+            }
+            pods.extend(all.into_iter().map(|it| convert_pod(it, None)));
             pods
         }
-        Change::Updated(metadata) => Pods::from([convert_pod(metadata, false)]),
-        Change::Deleted(metadata) => Pods::from([convert_pod(metadata, true)]),
+        Change::Updated(metadata) => Pods::from([convert_pod(metadata, None)]),
+        Change::Deleted(metadata) => Pods::from([convert_pod(metadata, Some(get_current_time()))]),
     };
     let results = pods
         .into_iter()

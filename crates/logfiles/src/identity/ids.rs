@@ -1,6 +1,7 @@
 //! Derives the ID of a new generation from its start.
 
 use crate::fingerprint::{Fingerprint, find_timed_line_end};
+use crate::kept::get_original_path;
 use foldhash::HashSet;
 use std::collections::VecDeque;
 use std::path::Path;
@@ -17,7 +18,11 @@ pub(super) fn hash_start(stream_path: &Path, file: &Fingerprint) -> u64 {
     let first_line_end = || memchr::memchr(b'\n', head).map(|index| index + 1);
     let timed_line_end = find_timed_line_end(head);
     let length = timed_line_end.or_else(first_line_end).unwrap_or(head.len());
-    let stream_hash = xxh3_64(stream_path.as_os_str().as_encoded_bytes());
+    let stream_hash = xxh3_64(
+        get_original_path(stream_path)
+            .as_os_str()
+            .as_encoded_bytes(),
+    );
     xxh3_64_with_seed(&head[..length], stream_hash)
 }
 

@@ -5,7 +5,8 @@ kind: ServiceAccount
 metadata:
   name: {{ $serviceAccount }}
   labels: {{- include "insitu.labels" "agent" | nindent 4 }}
-automountServiceAccountToken: {{ .Values.fleet.podLabels }}
+# The pod mounts its tokens only into the agent's container.
+automountServiceAccountToken: false
 {{- if .Values.fleet.podLabels }}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
@@ -68,16 +69,42 @@ spec:
             - --name=$(NODE_NAME)
             - --address=$(NODE_IP):{{ int .Values.agent.port }}
             - --state-directory=/var/lib/insitu
+            {{- if .Values.keepPodLogs.enabled }}
+            - --kept-pod-logs=/var/log/pods
+            {{- end }}
           env:
             - {name: NODE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
             - {name: NODE_IP, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
           volumeMounts:
             - {name: tokens, mountPath: /etc/insitu, readOnly: true}
+            - {name: api-access, mountPath: /var/run/secrets/kubernetes.io/serviceaccount, readOnly: true}
             - {name: state, mountPath: /var/lib/insitu}
             {{- range $index, $path := .Values.agent.hostDirectories }}
             - {name: host-{{ $index }}, mountPath: {{ quote $path }}, readOnly: true, mountPropagation: HostToContainer}
             {{- end }}
+        {{- if .Values.keepPodLogs.enabled }}
+        - name: keep-pod-logs
+          {{- include "insitu.container" . | nindent 10 }}
+          resources: {{ toJson .Values.keepPodLogs.resources }}
+          args:
+            - keep-pod-logs
+            - --max-age={{ .Values.keepPodLogs.maxAge }}
+            - --max-size={{ .Values.keepPodLogs.maxSize }}
+            - --min-free-percent={{ int .Values.keepPodLogs.minFreePercent }}
+          # A hard link cannot cross mounts.
+          volumeMounts:
+            - {name: writable-logs, mountPath: /var/log}
+        {{- end }}
       volumes:
+        {{- if .Values.keepPodLogs.enabled }}
+        - {name: writable-logs, hostPath: {path: /var/log, type: Directory}}
+        {{- end }}
+        - name: api-access
+          projected:
+            defaultMode: 0400
+            sources:
+              - configMap: {name: kube-root-ca.crt}
+              - serviceAccountToken: {path: token}
         - name: tokens
           projected:
             defaultMode: 0400

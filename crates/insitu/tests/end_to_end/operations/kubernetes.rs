@@ -3,12 +3,12 @@
 
 use super::installation::*;
 use super::mock_api_server::MockApiServer;
-use insitu_testkit::{Answer, wait_until};
+use insitu_testkit::{Answer, Client, wait_until};
 use serde_json::json;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::io::Read;
-use std::path::Path;
+use std::io::{Read, Write};
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 const REGISTRARS: [&str; 3] = ["a", "b", "c"];
@@ -250,6 +250,88 @@ fn pod_labels_are_fields_and_unknown_ones_are_a_gap() {
 }
 
 #[test]
+fn kept_logs_have_their_event_ids_and_groups_and_each_line_once() {
+    let mut installation = Installation::create(&["a"]);
+    let config_path = installation.get_path("cluster/nodes/a/agent.toml");
+    let sources = "[[source]]\npaths = ['pods/bank_*/*/*.log']\ngroup = 'bank'\n\
+        [[source]]\npaths = ['pods/*/*/*.log']\n[kubernetes]\nkept_pod_logs = 'pods'\n";
+    fs::write(
+        &config_path,
+        fs::read_to_string(&config_path).unwrap() + sources,
+    )
+    .unwrap();
+    let get_directory = |root: &str, namespace: &str| {
+        installation.get_path(&format!("a/{root}/{namespace}_app-0_{POD_UID}/app"))
+    };
+    let [pod_directories, link_directories, kept_directories] =
+        ["pods", ".insitu-links/pods", ".insitu-kept/pods"]
+            .map(|root| ["bank", "shop"].map(|namespace| get_directory(root, namespace)));
+    let names = ["0.log.20240501-100001.gz", "0.log.20240501-100002", "0.log"];
+    for (pod_index, directory) in pod_directories.iter().enumerate() {
+        fs::create_dir_all(directory).unwrap();
+        for (index, name) in names.iter().enumerate() {
+            let format_line = |fraction| {
+                format!("2024-05-01T10:00:0{index}.{fraction}00000000Z stdout F pod {pod_index}\n")
+            };
+            let text = String::from_iter((0..5).map(format_line));
+            let mut encoder = flate2::write::GzEncoder::new(Vec::new(), Default::default());
+            encoder.write_all(text.as_bytes()).unwrap();
+            let content = if index == 0 {
+                encoder.finish().unwrap()
+            } else {
+                text.into()
+            };
+            fs::write(directory.join(name), content).unwrap();
+        }
+    }
+    installation.deploy_node("a");
+    let add_user = ["user", "add", "dana", "--groups=default"];
+    assert_output(
+        &installation.run_operator_command(&add_user),
+        0,
+        "can query",
+    );
+    let limited_user = Client {
+        config: installation.get_path("cluster/users/dana/client.toml"),
+        ..installation.admin.clone()
+    };
+    let list_ids = |client: &Client| {
+        let answer = client.run_ndjson(&["search", "pod:*", SINCE]).unwrap();
+        let mut gaps = answer.summary.coverage.nodes[0].gaps.iter();
+        let has_deletion = gaps.any(|gap| gap.reason.as_deref() == Some("deleted"));
+        let ids = BTreeSet::from_iter(answer.lines.into_iter().map(|line| line.id));
+        assert_eq!(
+            (answer.exit_code, answer.summary.count.total),
+            (0, ids.len() as u64)
+        );
+        (ids, has_deletion)
+    };
+    let run_sidecar_until = |directories: &[PathBuf]| {
+        let mut sidecar = Command::new(BINARY);
+        sidecar.args(["keep-pod-logs", "--min-free-percent=0"]);
+        let mut sidecar = sidecar
+            .arg(installation.get_path("a/pods"))
+            .spawn()
+            .unwrap();
+        let has_files = |directory: &PathBuf| names.iter().all(|it| directory.join(it).exists());
+        let result = wait_until("the links", TIMEOUT, || {
+            Ok(directories.iter().all(has_files))
+        });
+        sidecar.kill().and_then(|()| sidecar.wait()).unwrap();
+        result.unwrap();
+    };
+    run_sidecar_until(&link_directories);
+    let expected = [&installation.admin, &limited_user].map(list_ids);
+    assert_eq!((expected[0].0.len(), expected[1].0.len()), (30, 15));
+    for directory in &pod_directories {
+        fs::remove_dir_all(directory.parent().unwrap()).unwrap();
+    }
+    assert_eq!(list_ids(&installation.admin), (BTreeSet::new(), true));
+    run_sidecar_until(&kept_directories);
+    assert_eq!([&installation.admin, &limited_user].map(list_ids), expected);
+}
+
+#[test]
 fn chart_passes_its_lint_with_the_sample_inventory() {
     if Command::new("helm").arg("version").output().is_err() {
         return insitu_testkit::skip_test("helm", "helm is not installed");
@@ -281,7 +363,10 @@ fn chart_passes_its_lint_with_the_sample_inventory() {
     assert!(!values.contains(authority.lines().nth(1).unwrap()));
     fs::write(root.path().join("values.json"), values).unwrap();
     let chart = "packaging/chart --values=values.json --set=image=insitu --kube-version=1.34.0";
-    for options in ["", " --set=serve.tlsSecret=tls,serve.rules=#"] {
+    for options in [
+        "",
+        " --set=serve.tlsSecret=tls,serve.rules=#,keepPodLogs.enabled=true",
+    ] {
         let arguments = format!("{chart} --namespace=insitu{options}");
         run_program("helm", &format!("lint --strict {arguments}")).unwrap();
         let manifests = run_program("helm", &format!("template {arguments}")).unwrap();
