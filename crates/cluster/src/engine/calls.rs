@@ -6,6 +6,7 @@ use super::checks::Checks;
 use super::cut::LateNodes;
 use super::health::NodeTable;
 use super::node_map::NodeMap;
+use super::output::{ResultWriter, is_reference};
 use super::plan::Plan;
 use super::publication::SentRevision;
 use super::usage::QueryUsage;
@@ -30,6 +31,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
 
+/// The memory for kept replies is nearly full if less than its capacity divided by this is free.
+const MIN_FREE_MEMORY_DIVISOR: u64 = 8;
+
 pub(super) struct Calls {
     session: Arc<Session>,
     contact: Arc<Contact>,
@@ -48,6 +52,8 @@ pub(super) struct Calls {
     pub has_new_matches: bool,
     /// See [`super::pass::Pass::should_restart`].
     pub restart_count: u32,
+    /// The probes of idle nodes since the first pass.
+    pub later_probe_count: u32,
     /// The last revision has a full page of traces, so the unfinished range of a slow node would add little. Its links
     /// and lines would have to be read again for the whole range, by the node that can least afford it.
     pub skips_slow_previews: bool,
@@ -122,6 +128,7 @@ impl Calls {
             has_unkept_replies: false,
             has_new_matches: false,
             restart_count: 0,
+            later_probe_count: 0,
             queue_delay: Duration::ZERO,
             skips_slow_previews: false,
             urgency: plan.has_revisions.then_some(Urgency::Urgent),
@@ -296,15 +303,33 @@ impl Calls {
             .retain(|_, open| open.outstanding_count > 0 || !open.blocks.is_empty());
     }
 
-    /// From now on, keeps replies only while that leaves room for those of new queries, whose next pass would otherwise ask
-    /// every node again. Call it between passes.
+    /// Frees the kept lines that the client of `output` has. Call it between passes.
+    pub fn release_sent_lines(&mut self, output: &ResultWriter) {
+        let fetches = (self.calls.values_mut()).filter(|it| it.call.task.tag == FetchTraces::TAG);
+        let mut blocks = Vec::from_iter(fetches.flat_map(|open| &mut open.blocks));
+        output.replace_sent_lines(blocks.iter_mut().map(|(block, _)| &mut block.frames));
+        for (block, reservation) in blocks {
+            reservation.try_resize(block.get_size_bytes() as u64);
+        }
+    }
+
+    /// From now on, keeps tuples and lines only while that leaves room for those of new queries, whose next pass would
+    /// otherwise ask every node again. Other replies are small, and go only if the memory is nearly full. Call it between passes.
     pub fn yield_replies(&mut self) {
         self.may_yield_replies = true;
-        if !(self.session.resources.get_budget(Purpose::Retained)).has_spare_capacity(0) {
-            self.calls
-                .values_mut()
-                .for_each(|open| open.blocks.retain(|(block, _)| has_large_output(block)));
-            self.has_unkept_replies = true;
+        let budget = self.session.resources.get_budget(Purpose::Retained);
+        if !budget.has_spare_capacity(0) {
+            self.drop_blocks(is_yielded_first);
+            if (budget.try_reserve(budget.get_capacity() / MIN_FREE_MEMORY_DIVISOR)).is_none() {
+                self.drop_blocks(|block| !has_large_output(block));
+            }
+        }
+    }
+
+    fn drop_blocks(&mut self, is_dropped: impl Fn(&Block) -> bool) {
+        for open in self.calls.values_mut() {
+            let dropped = open.blocks.extract_if(.., |(block, _)| is_dropped(block));
+            self.has_unkept_replies |= dropped.count() > 0;
         }
     }
 
@@ -362,7 +387,7 @@ impl Calls {
             .filter(|_| (self.keeps_blocks || self.has_early_calls) && open.is_reusable())
             && !open.is_expired
         {
-            let reservation = match self.may_yield_replies && !has_large_output(block) {
+            let reservation = match self.may_yield_replies && is_yielded_first(block) {
                 true => budget.try_reserve_spare(byte_count),
                 false => budget.try_reserve(byte_count),
             };
@@ -425,6 +450,10 @@ impl Calls {
         }
         end
     }
+}
+
+fn is_yielded_first(block: &Block) -> bool {
+    !block.frames.iter().all(is_reference) && !has_large_output(block)
 }
 
 /// A node must repeat its scan for such a reply.

@@ -21,6 +21,10 @@ const NODES_PER_CUT_NODE: usize = 10;
 const MIN_YIELD_SILENCE: Duration = Duration::from_secs(2);
 /// A long stall timeout gets this many probes, in place of one each [`PROBE_PERIOD`].
 const PROBES_PER_STALL_TIMEOUT: u32 = 8;
+/// A later pass rarely calls the idle nodes again, and it can wait for a minute. So a query has this many probes in all of them.
+const MAX_LATER_PROBES: u32 = 2;
+/// Each needs a silence of the stall timeout divided by this. A busy host is often silent for less.
+const LATER_PROBE_SILENCE_DIVISOR: u32 = 5;
 
 /// The median latency of fewer nodes says nothing about the slowest.
 const MIN_STRAGGLER_NODE_COUNT: usize = 16;
@@ -314,12 +318,22 @@ impl Collector<'_> {
         round: RoundWait,
     ) -> Option<Instant> {
         let period = PROBE_PERIOD.max(pass.session.stall_timeout / PROBES_PER_STALL_TIMEOUT);
+        let is_later_pass = pass.calls.sent_revision.number > 0;
+        if is_later_pass && pass.calls.later_probe_count >= MAX_LATER_PROBES {
+            return None;
+        }
         if self.last_probe.elapsed() >= period {
             // A long scan has hundreds of awaited nodes and of updates, and the test of a wait reads the clock.
-            let is_silent = |node| pass.calls.nodes.get_health(node) == Health::Silent;
-            self.expected.iter().find(|entry| is_silent(entry.0))?;
-            self.list_awaited(pass, round)
-                .find(|&node| is_silent(node))?;
+            let nodes = &pass.calls.nodes;
+            let is_silent = |&node: &NodeIndex| nodes.get_health(node) == Health::Silent;
+            self.expected.iter().find(|entry| is_silent(&entry.0))?;
+            let silent_nodes = self.list_awaited(pass, round).filter(is_silent);
+            let silence = silent_nodes.map(|node| nodes.get_silence(node)).max()?;
+            let min_silence = pass.session.stall_timeout / LATER_PROBE_SILENCE_DIVISOR;
+            if is_later_pass && silence < min_silence {
+                return Instant::now().checked_add(min_silence - silence);
+            }
+            pass.calls.later_probe_count += u32::from(is_later_pass);
             pass.probe_idle_nodes();
             self.last_probe = Instant::now();
         }

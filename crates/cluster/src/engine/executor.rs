@@ -113,6 +113,7 @@ async fn run_passes(context: &Context<'_>, calls: &mut Calls) {
         }
         pending_nodes.retain(|&node| !is_narrowed || calls.nodes.is_pending(node));
         calls.finish_pass(pending_nodes, stalled_nodes);
+        calls.release_sent_lines(context.output);
         calls.skips_slow_previews = has_full_page && !is_narrowed;
         let sent = &calls.sent_revision;
         let last = LastPass {

@@ -268,6 +268,13 @@ impl NodeTable {
         }
     }
 
+    /// Since `node` was reported as silent. Zero if it is responsive.
+    pub fn get_silence(&self, node: NodeIndex) -> Duration {
+        let calls = self.nodes[node as usize].outstanding.iter();
+        let silent = calls.filter(|call| call.liveness > Liveness::Responsive);
+        (silent.map(|call| call.silent_since.elapsed()).max()).unwrap_or_default()
+    }
+
     /// The numbers of the calls that `node` has yet to answer.
     pub fn list_outstanding(&self, node: NodeIndex) -> impl Iterator<Item = u32> {
         (self.nodes[node as usize].outstanding.iter()).map(|call| call.call_number)

@@ -1,7 +1,8 @@
 //! The queue of a coordinator's messages to its client, and the lines that the client already has.
 //!
 //! Lines leave in numbered *groups* of frames, which a page of timelines refers to. So they can leave while their round
-//! still waits for other nodes, and a later revision sends only the groups that the client lacks.
+//! still waits for other nodes, and a later revision sends only the groups that the client lacks. A kept reply whose lines are one
+//! group holds only a *reference* to it, so a query that waits for a late node needs no memory for its lines.
 
 use bytes::Bytes;
 use foldhash::quality::RandomState;
@@ -20,6 +21,8 @@ const MIN_EARLY_TEXT_BYTES: usize = 32 << 10;
 const MAX_EARLY_BYTES: usize = 4 << 20;
 /// The most that a client keeps for later revisions.
 const MAX_KEPT_BYTES: usize = 32 << 20;
+/// The most that it keeps until the query ends, since references name it.
+const MAX_REFERENCED_BYTES: usize = MAX_KEPT_BYTES / 2;
 
 pub(crate) struct ResultWriter {
     sender: mpsc::Sender<Outgoing>,
@@ -36,7 +39,7 @@ struct SentLines {
     /// The frames of the next early group, with their hashes.
     unsent_frames: Vec<(u64, Frame)>,
     early_bytes: usize,
-    /// The hashes of the offered frames and of those of the last page, by address and length. The bytes keep their address from being reused.
+    /// The hashes of the offered frames, by address and length. The bytes keep their address from being reused.
     offered_hashes: HashMap<(usize, usize), (u64, Bytes)>,
     hasher: RandomState,
 }
@@ -45,6 +48,7 @@ struct Group {
     number: u32,
     frame_hashes: Vec<u64>,
     byte_count: usize,
+    is_referenced: bool,
 }
 
 impl ResultWriter {
@@ -73,23 +77,55 @@ impl ResultWriter {
     /// Lets the lines among `frames` leave ahead of the page that will probably have them.
     pub fn offer_lines(&self, frames: &[Frame]) {
         let lines = &mut *self.lines.lock();
+        let mut new_frames = Vec::new();
         for frame in frames {
-            if frame.header.kind == FrameKind::Binary || lines.early_bytes >= MAX_EARLY_BYTES {
+            if frame.header.kind == FrameKind::Binary
+                || is_reference(frame)
+                || lines.early_bytes >= MAX_EARLY_BYTES
+            {
                 continue;
             }
             let hash = lines.hash_frame(frame);
             if lines.known_hashes.insert(hash) {
                 lines.early_bytes += frame.bytes.len();
-                lines.unsent_frames.push((hash, frame.clone()));
+                new_frames.push((hash, frame.clone()));
             }
         }
-        let frames = lines.unsent_frames.iter().map(|(_, frame)| frame);
-        if frames.map(Frame::get_text_bytes).sum::<usize>() >= MIN_EARLY_TEXT_BYTES
-            && let Ok(permit) = self.sender.try_reserve()
-        {
-            let frames = std::mem::take(&mut lines.unsent_frames);
-            permit.send(lines.add_group(frames));
+        if !self.try_send_group(lines, &mut new_frames) {
+            new_frames.splice(..0, std::mem::take(&mut lines.unsent_frames));
+            self.try_send_group(lines, &mut new_frames);
+            lines.unsent_frames = new_frames;
         }
+    }
+
+    /// Takes `frames`, unless they are too small or the queue is full.
+    fn try_send_group(&self, lines: &mut SentLines, frames: &mut Vec<(u64, Frame)>) -> bool {
+        let text_bytes: usize = frames.iter().map(|(_, frame)| frame.get_text_bytes()).sum();
+        let permit = (text_bytes >= MIN_EARLY_TEXT_BYTES).then(|| self.sender.try_reserve().ok());
+        (permit.flatten())
+            .map(|permit| permit.send(lines.add_group(std::mem::take(frames))))
+            .is_some()
+    }
+
+    /// Replaces the frames of each of `replies` that is one of the client's groups by a reference. Call it between passes.
+    pub fn replace_sent_lines<'r>(&self, replies: impl Iterator<Item = &'r mut Vec<Frame>>) {
+        let lines = &mut *self.lines.lock();
+        let referenced = lines.groups.iter().filter(|group| group.is_referenced);
+        let mut referenced_bytes: usize = referenced.map(|group| group.byte_count).sum();
+        for frames in replies.filter(|frames| !frames.iter().all(is_reference)) {
+            let hashes = Vec::from_iter(frames.iter().map(|frame| lines.hash_frame(frame)));
+            if let Some(group) = (lines.groups.iter_mut()).find(|it| it.frame_hashes == hashes)
+                && referenced_bytes + group.byte_count <= MAX_REFERENCED_BYTES
+            {
+                referenced_bytes += group.byte_count;
+                group.is_referenced = true;
+                let mut reference =
+                    Frame::new(frames[0].header.node, FrameKind::Text, Bytes::new());
+                reference.header.partition = group.number;
+                *frames = vec![reference];
+            }
+        }
+        lines.offered_hashes.clear();
     }
 
     /// Sends those of `frames` that the client lacks, and then `page`. With `may_repeat`, the client keeps the lines.
@@ -121,6 +157,7 @@ impl SentLines {
             number: self.group_count,
             frame_hashes,
             byte_count: frames.iter().map(|frame| frame.bytes.len()).sum(),
+            is_referenced: false,
         });
         Outgoing::Lines {
             group: self.group_count,
@@ -135,17 +172,18 @@ impl SentLines {
         frames: Vec<Frame>,
         may_repeat: bool,
     ) -> Option<Outgoing> {
-        // A later revision takes most frames from the same kept replies.
-        let kept_locations =
-            HashSet::from_iter(frames.iter().filter(|_| may_repeat).map(get_location));
+        let (references, frames): (Vec<_>, Vec<_>) = frames.into_iter().partition(is_reference);
+        let referenced_numbers =
+            HashSet::from_iter(references.iter().map(|it| it.header.partition));
         let hash_frame = |frame: Frame| (self.hash_frame(&frame), frame);
         let mut frames = Vec::from_iter(frames.into_iter().map(hash_frame));
-        (self.offered_hashes).retain(|location, _| kept_locations.contains(location));
+        self.offered_hashes.clear();
         let mut missing_hashes = HashSet::from_iter(frames.iter().map(|(hash, _)| *hash));
         let used_groups = Vec::from_iter(self.groups.extract_if(.., |group| {
             let hashes = &group.frame_hashes;
-            hashes.iter().all(|hash| missing_hashes.contains(hash))
-                && hashes.iter().all(|hash| missing_hashes.remove(hash))
+            referenced_numbers.contains(&group.number)
+                || (hashes.iter().all(|hash| missing_hashes.contains(hash))
+                    && hashes.iter().all(|hash| missing_hashes.remove(hash)))
         }));
         let unused_count = self.groups.len();
         self.groups.extend(used_groups);
@@ -155,7 +193,7 @@ impl SentLines {
 
         let mut kept_bytes: usize = self.groups.iter().map(|group| group.byte_count).sum();
         self.groups.retain(|group| {
-            let is_kept = may_repeat && kept_bytes <= MAX_KEPT_BYTES;
+            let is_kept = group.is_referenced || (may_repeat && kept_bytes <= MAX_KEPT_BYTES);
             kept_bytes -= if is_kept { 0 } else { group.byte_count };
             is_kept
         });
@@ -166,6 +204,11 @@ impl SentLines {
         self.early_bytes = 0;
         new_group
     }
+}
+
+/// Whether `frame` stands for the group whose number is its `partition`. A node's text has no partition.
+pub(super) fn is_reference(frame: &Frame) -> bool {
+    frame.header.kind == FrameKind::Text && frame.header.partition != 0 && frame.bytes.is_empty()
 }
 
 fn get_location(frame: &Frame) -> (usize, usize) {

@@ -17,6 +17,7 @@ mod fleet;
 mod incident;
 mod inline_tuples;
 mod late_nodes;
+mod later_passes;
 mod limits;
 mod linked_ids;
 mod mass_failures;

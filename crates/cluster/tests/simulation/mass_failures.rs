@@ -76,11 +76,10 @@ fn hide_nodes(fleet: &Fleet, nodes: &[usize], forwarder: usize, fault: LinkFault
     }
 }
 
-/// Pauses all nodes but the relays, which are the first layer and the next node, for the first 300 ms of a query.
-async fn run_with_late_leaves(fleet: &Fleet, grid_width: usize) -> Costs {
+/// Pauses all nodes from `first_node` on, for the first 300 ms of a query. The relays are the first layer and the next node.
+async fn run_with_late_nodes(fleet: &Fleet, first_node: usize) -> Costs {
     let set_pauses = |is_active| {
-        (grid_width + 1..fleet.nodes.len())
-            .for_each(|it| fleet.set_fault(it, Fault::Pause, is_active));
+        (first_node..fleet.nodes.len()).for_each(|it| fleet.set_fault(it, Fault::Pause, is_active));
     };
     set_pauses(true);
     let resume = async {
@@ -112,8 +111,18 @@ fn killed_third_costs_few_connection_attempts() {
 #[test]
 fn late_leaves_cost_no_connection_attempt() {
     simulate(async {
-        let costs = run_with_late_leaves(&start_fleet(400).await, 24).await;
+        let costs = run_with_late_nodes(&start_fleet(400).await, 25).await;
         assert_eq!(costs.connection_attempt_count, 0);
+        assert!(costs.elapsed < Duration::from_millis(400), "{costs:?}");
+    });
+}
+
+#[test]
+fn late_relay_of_the_coordinators_group_costs_few_connection_attempts() {
+    simulate(async {
+        let costs = run_with_late_nodes(&start_fleet(400).await, 24).await;
+        // A group has 17 nodes, and the hedges of its relay may connect to each a few times.
+        assert!(costs.connection_attempt_count <= 3 * 17, "{costs:?}");
         assert!(costs.elapsed < Duration::from_millis(400), "{costs:?}");
     });
 }
@@ -201,7 +210,7 @@ fn print_mass_failure_costs() {
         simulate(async {
             let fleet = start_fleet(node_count).await;
             print("healthy", run_flagship(&fleet, COORDINATOR).await.1);
-            print("late", run_with_late_leaves(&fleet, grid_width).await);
+            print("late", run_with_late_nodes(&fleet, grid_width + 1).await);
         });
         for fault in [Fault::Crash, Fault::Pause] {
             simulate(async {

@@ -2,7 +2,7 @@
 
 use crate::checker::check_answer;
 use crate::fleet::*;
-use crate::random_faults::{FAULTS, PrintOnPanic, choose, draw_request, run_seeds};
+use crate::random_faults::{FAULTS, PrintOnPanic, choose, draw_request, run_seeds, run_seeds_of};
 use crate::store::format_trace_id;
 use futures::future::{join, join_all};
 use insitu_client::Response;
@@ -141,6 +141,16 @@ fn list_requests() -> [Request; 4] {
 
 /// `slow_sickness` is drawn as often as `Unindexed` and `LossyLink`.
 async fn run_seed(seed: u64, slow_sickness: Sickness, broad_tuple_count: Option<u64>) {
+    run_padded_seed(seed, slow_sickness, broad_tuple_count, 0).await
+}
+
+/// Each line has `padding` bytes after its word.
+async fn run_padded_seed(
+    seed: u64,
+    slow_sickness: Sickness,
+    broad_tuple_count: Option<u64>,
+    padding: usize,
+) {
     let mut rng = StdRng::seed_from_u64(seed);
     let node_count = if seed.is_multiple_of(32) {
         70
@@ -148,6 +158,7 @@ async fn run_seed(seed: u64, slow_sickness: Sickness, broad_tuple_count: Option<
         choose(&mut rng, &[6, 9, 14, 22])
     };
     let fleet = &Fleet::start(seed, node_count, 150).await;
+    (fleet.nodes.iter()).for_each(|node| node.logs.padding.store(padding, Relaxed));
     let nodes = index::sample(&mut rng, node_count, 5).into_vec();
     let (faulty_nodes, sick_nodes) = nodes.split_at(rng.random_range(0..3));
     let mut context = format!("{node_count} nodes");
@@ -216,6 +227,14 @@ fn every_revision_is_right_beside_nodes_that_do_not_report_their_delay() {
 #[test]
 fn every_revision_of_a_broad_pattern_is_right_for_its_coverage() {
     run_seeds(|seed| simulate(run_seed(seed, Sickness::SlowDisk, Some(16))));
+}
+
+/// The lines of most replies then form a group, which the coordinator keeps only as a reference.
+#[test]
+fn every_revision_is_right_with_long_lines() {
+    run_seeds_of("0..96", |seed| {
+        simulate(run_padded_seed(seed, Sickness::SlowDisk, None, 20_000))
+    });
 }
 
 #[test]
