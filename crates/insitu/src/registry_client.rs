@@ -3,7 +3,7 @@
 use anyhow::{anyhow, bail};
 use insitu_protocol::WireError;
 use insitu_protocol::registry::{
-    RegistryRequest, RegistryResponse, ask_registrars, send_registry_request,
+    Backoff, RegistryRequest, RegistryResponse, ask_registrars, send_registry_request,
 };
 use insitu_query::Micros;
 use insitu_query::time::MINUTE;
@@ -15,11 +15,10 @@ use insitu_trust::{
 use parking_lot::{Mutex, RwLock};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 /// Covers the start of the registrars, and a change that has to be repeated.
 pub const REGISTRAR_TIMEOUT: Duration = Duration::from_secs(15);
-const RETRY_PERIOD: Duration = Duration::from_millis(250);
 /// Allows for wrong clocks.
 const REQUEST_LIFETIME: Micros = 10 * MINUTE;
 
@@ -30,6 +29,8 @@ pub struct RegistryClient {
     /// Each with its address.
     registrars: Vec<(String, String)>,
     inventory: Arc<RwLock<Arc<Inventory>>>,
+    /// With the earliest time of the next attempt. It lasts until a registrar answers, also over several requests.
+    backoff: Mutex<(Backoff, Option<Instant>)>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -56,6 +57,7 @@ impl RegistryClient {
             credential: credential.clone(),
             registrars,
             inventory,
+            backoff: Mutex::default(),
         })
     }
 
@@ -68,6 +70,16 @@ impl RegistryClient {
         let deadline = Instant::now() + limit;
         let causes = Mutex::new(vec!["silent".to_owned(); self.registrars.len()]);
         loop {
+            let started = self
+                .backoff
+                .lock()
+                .1
+                .unwrap_or_else(Instant::now)
+                .max(Instant::now());
+            sleep_until(started.min(deadline)).await;
+            if started >= deadline {
+                break;
+            }
             // Whether any registrar has accepted the credential, and the last refusal of it.
             let outcome = Mutex::new((false, None));
             let call = async |index: usize| {
@@ -93,9 +105,15 @@ impl RegistryClient {
                 | (Ok(None), (false, Some(cause))) => {
                     return Err(RegistryError::Refused(cause));
                 }
-                (Ok(Some((_, response))), _) => return Ok(response),
-                _ if Instant::now() + RETRY_PERIOD < deadline => sleep(RETRY_PERIOD).await,
-                _ => break,
+                (Ok(Some((_, response))), _) => {
+                    *self.backoff.lock() = Default::default();
+                    return Ok(response);
+                }
+                _ => {
+                    let (backoff, next_attempt) = &mut *self.backoff.lock();
+                    let delay = backoff.draw_delay(started.elapsed(), rand::random());
+                    *next_attempt = Some(Instant::now() + delay);
+                }
             }
         }
         let causes = self.registrars.iter().zip(causes.into_inner());

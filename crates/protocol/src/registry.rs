@@ -22,6 +22,33 @@ pub const ROSTER_LEVEL: crate::FeatureLevel = 3;
 /// Above the usual time of a change.
 const HEDGE_DELAY: Duration = Duration::from_millis(1_500);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+/// A shorter attempt has found the registrars down or unavailable, and not overloaded.
+const MIN_SLOW_ATTEMPT: Duration = Duration::from_secs(1);
+
+/// The delays between requests to the registrars. At a fixed rate, the retries of many joining machines can keep
+/// slow registrars too busy for any vote to end in time.
+#[derive(Default)]
+pub struct Backoff {
+    /// The duration of the earlier slow attempts and of their delays. Each quick attempt halves it.
+    slow_duration: Duration,
+}
+
+impl Backoff {
+    /// The delay after a failed attempt of `attempt_duration`. `random` spreads the retries of different machines.
+    pub fn draw_delay(&mut self, attempt_duration: Duration, random: u64) -> Duration {
+        let max_delay = self.slow_duration.min(MAX_RETRY_DELAY);
+        if attempt_duration < MIN_SLOW_ATTEMPT {
+            self.slow_duration /= 2;
+        }
+        let delay = MIN_RETRY_DELAY + max_delay.mul_f64((random % 1_024) as f64 / 1_024.0);
+        if attempt_duration >= MIN_SLOW_ATTEMPT {
+            self.slow_duration += attempt_duration + delay;
+        }
+        delay
+    }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RegistryRequest {

@@ -84,12 +84,12 @@ impl Pass<'_> {
     }
 
     /// Sends the client to another coordinator if most nodes are among the `unanswered` ones of the first round, and have
-    /// stalled or are unreachable. This node is then probably on the smaller side of a partition.
+    /// stalled, are unreachable or refuse it. This node is then probably on the smaller side of a partition, or has left its pool.
     async fn decline_in_minority(&mut self, unanswered: &[NodeIndex]) {
         let is_unreached = |&&node: &&NodeIndex| {
             matches!(
                 self.get_gap_reason(node),
-                GapReason::Stalled | GapReason::Unreachable
+                GapReason::Stalled | GapReason::Unreachable | GapReason::Unauthorized
             )
         };
         let active_count = (self.session.get_nodes().iter()).filter(|node| node.retired.is_none());

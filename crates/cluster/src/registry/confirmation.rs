@@ -130,6 +130,8 @@ impl Context {
     }
 
     pub(super) async fn probe_silent_registrars(&self) {
+        // Until then, the retries of the join ask them, with a backoff.
+        self.0.config.status.admitted.cancelled().await;
         loop {
             let availability = &self.get_state().availability;
             self.wait_until(|| *availability.lock() == Availability::Silent)

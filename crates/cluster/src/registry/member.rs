@@ -3,7 +3,7 @@
 use super::{Context, PHASE_TIMEOUT};
 use insitu_protocol::WireError;
 use insitu_protocol::registry::{
-    PodApplication, RegistryRequest, RegistryResponse, ask_registrars,
+    Backoff, PodApplication, RegistryRequest, RegistryResponse, ask_registrars,
 };
 use insitu_protocol::runtime::{JobKind, run_blocking, run_until, to_duration};
 use insitu_query::Micros;
@@ -50,9 +50,11 @@ impl Context {
             futures::join!(maintain_pool_node, self.store_roster_periodically());
         };
         let confirm_first_inventory = async {
+            let mut backoff = Backoff::default();
             while !self.get_store().is_inventory_confirmed() {
+                let started = Instant::now();
                 self.confirm_roster(PHASE_TIMEOUT).await;
-                sleep(RETRY_PERIOD).await;
+                self.wait_for_retry(&mut backoff, started).await;
             }
         };
         futures::join!(
@@ -161,7 +163,9 @@ impl Context {
         &self,
         build_request: impl Fn() -> Result<RegistryRequest, TrustError>,
     ) -> Result<(), TrustError> {
+        let mut backoff = Backoff::default();
         loop {
+            let started = Instant::now();
             match self.ask_registrars(&build_request()?).await {
                 Some((name, RegistryResponse::Committed { serial }))
                     if self.pull_update(&name, serial).await =>
@@ -173,8 +177,12 @@ impl Context {
                 // The registrars may have been replaced.
                 _ => _ = self.confirm_roster(PHASE_TIMEOUT).await,
             }
-            sleep(RETRY_PERIOD).await;
+            self.wait_for_retry(&mut backoff, started).await;
         }
+    }
+
+    async fn wait_for_retry(&self, backoff: &mut Backoff, attempt_start: Instant) {
+        sleep(backoff.draw_delay(attempt_start.elapsed(), self.0.runtime.get_random())).await;
     }
 
     /// If a registrar refuses this node's certificate and none accepts it, that is a refusal of `request`.

@@ -17,7 +17,7 @@ const SPREAD_DELAY: Duration = Duration::from_millis(300);
 /// Bounds the changes a second, and so their cost to every agent. Further proposals share the next change.
 const MIN_COMMIT_PERIOD: Duration = Duration::from_millis(200);
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_BACKOFF_MS: u64 = 200;
+const MIN_BACKOFF_RANGE_MS: u64 = 200;
 const MAX_BATCH_LENGTH: usize = 256;
 const MAX_QUEUE_LENGTH: usize = 16_384;
 
@@ -70,9 +70,14 @@ impl Context {
             if pending.is_empty() && !is_abandoned {
                 continue;
             }
+            let started = Instant::now();
             let delay = match self.run_ballot(&mut pending, &mut ballot_number).await {
                 Some(()) => MIN_COMMIT_PERIOD,
-                None => Duration::from_millis(1 + self.0.runtime.get_random() % MAX_BACKOFF_MS),
+                None => {
+                    // A competing proposer needs about as long for each of its two phases.
+                    let max_ms = MIN_BACKOFF_RANGE_MS.max(2 * started.elapsed().as_millis() as u64);
+                    Duration::from_millis(1 + self.0.runtime.get_random() % max_ms)
+                }
             };
             sleep(delay).await;
         }

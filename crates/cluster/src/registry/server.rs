@@ -11,7 +11,7 @@ use insitu_protocol::runtime::{JobKind, run_with};
 use insitu_transport::Peer;
 use insitu_trust::{CertificateChain, Proposal, PublicKey, TrustError, TrustStore, Verifier};
 use std::sync::Arc;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) async fn serve_registry_request(
     resources: &Arc<Resources>,
@@ -125,6 +125,7 @@ impl Context {
             RegistryRequest::Enrol(proposal) => self.enrol_applicant(proposal).await,
             RegistryRequest::Renew => self.renew_member(node),
             RegistryRequest::GetLogRange if node == self.get_name() => {
+                *self.get_state().leave_start.lock() = Some(Instant::now());
                 RegistryResponse::LogRange(self.measure_log_range().await.unwrap_or_default())
             }
             RegistryRequest::GetLogRange => {

@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 use tokio::sync::{Mutex as AsyncMutex, Notify, Semaphore, oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -23,8 +24,20 @@ pub(crate) struct RegistryState {
     /// The registrars with stored state that have had no newer inventory since the agent's start.
     pub compared_registrars: Mutex<BTreeSet<String>>,
     pub pulls: Pulls,
+    /// When `insitu node leave` last asked for this node's log range.
+    pub(super) leave_start: Mutex<Option<Instant>>,
     /// Changes with the inventory or the charter.
     pub(super) changes: Arc<watch::Sender<()>>,
+}
+
+/// `insitu node leave` has succeeded or failed by then.
+const MAX_LEAVE_DURATION: Duration = Duration::from_secs(30);
+
+impl RegistryState {
+    /// The other nodes learn of this node's departure before it does, and then refuse its queries.
+    pub fn is_leaving(&self) -> bool {
+        (self.leave_start.lock()).is_some_and(|start| start.elapsed() < MAX_LEAVE_DURATION)
+    }
 }
 
 #[derive(Default)]

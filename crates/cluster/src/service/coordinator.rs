@@ -68,7 +68,9 @@ pub(super) async fn serve_client(
             return wire.writer.send(&message).await.unwrap_or_default();
         }
     };
-    if hedge.may_decline && resources.peers.is_own_host_saturated() {
+    if hedge.may_decline
+        && (resources.peers.is_own_host_saturated() || resources.membership.registry.is_leaving())
+    {
         return wire
             .writer
             .send(&ToClient::Saturated)

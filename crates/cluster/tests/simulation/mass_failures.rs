@@ -54,7 +54,7 @@ async fn run_flagship(fleet: &Fleet, coordinator: usize) -> (Vec<(usize, GapReas
 }
 
 /// Returns the failed nodes in increasing order. The first two nodes do not fail.
-fn fail_third(fleet: &Fleet, fault: Fault) -> Vec<usize> {
+pub fn fail_third(fleet: &Fleet, fault: Fault) -> Vec<usize> {
     let count = fleet.nodes.len();
     let indexes = sample(&mut StdRng::seed_from_u64(2), count - 2, count / 3);
     let mut nodes = Vec::from_iter(indexes.into_iter().map(|index| index + 2));

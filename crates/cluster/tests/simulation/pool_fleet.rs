@@ -8,7 +8,9 @@ use crate::store::{FINGERPRINT_SEED, Logs, Store};
 use insitu_client::{Client, ClientError};
 use insitu_cluster::{AgentConfig, AgentStatus, Limits, run_agent_on};
 use insitu_protocol::FEATURE_LEVEL;
-use insitu_protocol::registry::{RegistryRequest, RegistryResponse, send_registry_request};
+use insitu_protocol::registry::{
+    Backoff, RegistryRequest, RegistryResponse, ask_registrars, send_registry_request,
+};
 use insitu_protocol::runtime::Runtime;
 use insitu_query::Micros;
 use insitu_query::time::{DAY, Window};
@@ -311,6 +313,25 @@ impl PoolFleet {
 
     /// Gets the machine at `address` a certificate, and starts its agent.
     pub async fn enrol_machine(&self, address: usize) {
+        let (key, sender, request) = self.build_enrolment(address);
+        self.start_enrolled_agent(address, key, self.ask_registrars(&sender, &request).await);
+    }
+
+    /// Asks the registrars as `insitu agent` does. All fixed nodes must be registrars.
+    pub async fn enrol_machine_in_order(&self, address: usize) {
+        let (key, sender, request) = self.build_enrolment(address);
+        let mut backoff = Backoff::default();
+        loop {
+            let (started, random) = (Instant::now(), self.rng.lock().random());
+            let call = |index| self.send_request(&sender, index, &request);
+            match ask_registrars(self.fixed_count, call).await {
+                Some((_, response)) => return self.start_enrolled_agent(address, key, response),
+                None => sleep(backoff.draw_delay(started.elapsed(), random)).await,
+            }
+        }
+    }
+
+    fn build_enrolment(&self, address: usize) -> (NodeKey, Arc<Endpoint>, RegistryRequest) {
         let key = NodeKey::generate().unwrap();
         let applicant = Applicant {
             name: get_name(address),
@@ -321,9 +342,11 @@ impl PoolFleet {
         let request =
             RegistryRequest::Enrol(Proposal::build_join(&applicant, &self.token).unwrap());
         let sender = self.create_endpoint(address, Peer::Token(POOL.into()));
-        let RegistryResponse::Enrolled { chain, snapshot } =
-            self.ask_registrars(&sender, &request).await
-        else {
+        (key, sender, request)
+    }
+
+    fn start_enrolled_agent(&self, address: usize, key: NodeKey, response: RegistryResponse) {
+        let RegistryResponse::Enrolled { chain, snapshot } = response else {
             panic!("the token is refused");
         };
         self.install_files(
@@ -351,6 +374,13 @@ impl PoolFleet {
         );
         let sender = self.create_endpoint(address, Peer::Node(name.clone()));
         let inventory = self.fetch_roster(&sender).await.inventory;
+        let request = RegistryRequest::GetLogRange;
+        timeout(
+            Duration::from_secs(3),
+            self.send_request(&sender, address, &request),
+        )
+        .await
+        .ok();
         let proposal = Proposal::build_leave(
             inventory.find_node(&name).unwrap(),
             self.get_time(),
@@ -386,12 +416,29 @@ impl PoolFleet {
 
     /// Searches all time, on `coordinator` alone.
     pub async fn run_query(&self, user: &str, coordinator: usize) -> Result<Answer, ClientError> {
-        let process = Process::new(self.rng.lock().random(), self.epoch, 0);
+        self.run_query_with_failover(user, &[coordinator]).await
+    }
+
+    /// The client starts with the first of `coordinators`.
+    pub async fn run_query_with_failover(
+        &self,
+        user: &str,
+        coordinators: &[usize],
+    ) -> Result<Answer, ClientError> {
+        let seed = self.rng.lock().random();
+        let first_index = Process::new(seed, self.epoch, 0).get_random() as usize;
+        let mut coordinators = Vec::from_iter(
+            coordinators
+                .iter()
+                .map(|it| (get_name(*it), it.to_string())),
+        );
+        let first_index = first_index % coordinators.len();
+        coordinators.rotate_right(first_index);
         let client = Client::with_runtime(
-            process,
+            Process::new(seed, self.epoch, 0),
             self.create_endpoint(CLIENT, Peer::User(user.into())),
             Arc::new(self.create_signer(user)),
-            vec![(get_name(coordinator), coordinator.to_string())],
+            coordinators,
         );
         let mut request = build_search_request("error", Some(1));
         request.window = Window::ALL;

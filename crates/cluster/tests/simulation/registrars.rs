@@ -468,3 +468,41 @@ fn change_reaches_each_node_once() {
         assert!((0..100).all(|it| fleet.get_machine(it).store.get_inventory().serial == serial));
     });
 }
+
+/// A node leaves by its own hook, or without telling its agent first.
+#[test]
+fn query_moves_on_from_a_coordinator_that_leaves() {
+    for is_announced in [true, false] {
+        simulate(async {
+            let fleet = PoolFleet::start(1, 3, 4).await;
+            for (address, delay_ms) in (4..).zip((0..60).step_by(2)) {
+                fleet.join_pool(address).await;
+                let leave = async {
+                    if is_announced {
+                        return fleet.leave_pool(address).await;
+                    }
+                    let machine = fleet.get_machine(address);
+                    let inventory = machine.store.get_inventory();
+                    let node = inventory.find_node(&get_name(address)).unwrap();
+                    let credential = machine.store.get_credential();
+                    let proposal = Proposal::build_leave(node, fleet.get_time(), &credential);
+                    let sender = fleet.create_endpoint(address, Peer::Node(get_name(address)));
+                    (fleet.submit_proposal(&sender, proposal.unwrap()).await).unwrap();
+                };
+                let query = async {
+                    sleep(Duration::from_millis(delay_ms)).await;
+                    fleet.run_query_with_failover("alice", &[address, 3]).await
+                };
+                let ((), answer) = tokio::join!(leave, query);
+                let losses = answer.unwrap().list_losses();
+                // A minority of the five nodes is no reason to decline.
+                let is_tolerated = !is_announced && losses.len() <= 2;
+                assert!(
+                    losses.is_empty() || is_tolerated,
+                    "{is_announced}, {delay_ms} ms: {losses:?}"
+                );
+                fleet.kill_agent(address);
+            }
+        });
+    }
+}

@@ -8,6 +8,7 @@ use insitu_query::time::SECOND;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use rustix::time::{ClockId, clock_gettime};
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -44,6 +45,22 @@ impl Gate {
     }
 }
 
+fn read_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()
+}
+
+async fn add_cpu_time(mut task: BoxFuture<'static, ()>, total: Arc<Mutex<Option<Duration>>>) {
+    poll_fn(|context| {
+        let start = total.lock().map(|_| read_thread_cpu_time());
+        let result = task.as_mut().poll(context);
+        if let Some((total, start)) = total.lock().as_mut().zip(start) {
+            *total += read_thread_cpu_time() - start;
+        }
+        result
+    })
+    .await
+}
+
 type DrawLatency = fn(&mut StdRng) -> Duration;
 
 pub struct Process {
@@ -69,6 +86,8 @@ pub struct Process {
     pub computing_since: Mutex<Option<Instant>>,
     /// While set, new tasks are discarded.
     pub discards_tasks: AtomicBool,
+    /// While present, each poll of a task adds its CPU time.
+    pub cpu_time: Arc<Mutex<Option<Duration>>>,
     epoch: Instant,
     pub clock_offset: Mutex<Micros>,
     rng: Mutex<StdRng>,
@@ -90,6 +109,7 @@ impl Process {
             draw_latency: Mutex::default(),
             compute_latency: Mutex::default(),
             discards_tasks: AtomicBool::new(false),
+            cpu_time: Arc::default(),
             epoch,
             clock_offset: Mutex::new(clock_offset),
             rng: Mutex::new(StdRng::seed_from_u64(seed)),
@@ -123,6 +143,7 @@ impl Runtime for Process {
     fn spawn(&self, task: BoxFuture<'static, ()>) {
         let (scheduler, killed) = (self.scheduler.clone(), self.killed.clone());
         if !killed.is_cancelled() && !self.discards_tasks.load(Relaxed) {
+            let task = add_cpu_time(task, self.cpu_time.clone());
             tokio::spawn(async move {
                 tokio::select! {
                     biased;

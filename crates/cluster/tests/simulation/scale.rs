@@ -45,7 +45,7 @@ async fn start_fleet(
         .await
 }
 
-async fn start_flagship_fleet(node_count: usize) -> Fleet {
+pub async fn start_flagship_fleet(node_count: usize) -> Fleet {
     start_fleet(
         node_count,
         &[
