@@ -35,7 +35,7 @@ So has the flagship on the generated nodes. In the owner's benchmark, the first 
 
 **Numbered files.** `handler1.log` and `handler2.log` with one record passed for two instances, a false `certain` match. Numbers in paths are now evidence only for events whose timestamps do not overlap. The keys decide that,
 so instances cost a sort and no read of events. Dropping the rule altogether would also cover numbered handlers that each read the clock, but would doubt every retry that moves between two instances of a host within 500 ms
-and logs no attempt, process or span. That case stays a known issue. The oracle had let any copy be `certain`, since copies lowered only its lower bound. It now rejects a certain `times` that needs equal records of two logs.
+and logs no attempt, process or span. That case is a stated assumption. One line at .100 in `a1.log` and the same at .101 in `a2.log` are the bytes and file times both of two handlers and of an ordinary retry on another worker, so flagging one flags the other. No config setting decides it, only the files' names. The oracle had let any copy be `certain`, since copies lowered only its lower bound. It now rejects a certain `times` that needs equal records of two logs.
 
 **Left as it was.** A node of release 0.3.0 still applies its own rule to its files.
 

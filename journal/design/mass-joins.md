@@ -19,8 +19,9 @@ machine does not probe, and a proposer's backoff grows with its failed ballot. T
 | 100 | 5 ms | None ready after 300 s | 98 s |
 | 100 | 10 ms | None | 4 ready after 300 s |
 | 100 | 20 ms | None | None |
+| 40 | 12 ms | Not run | 2 ready after 300 s |
 
-**Left.** The threshold has moved by less than a factor of four. The model's single queue is harsher than a real agent, whose connections take turns, and 2,000 real agents were not run again, so this is a mechanism that fits those
+**Left.** The threshold has moved by less than a factor of five. In the last row, 12 changes were decided, and the registrar was still always busy. The likely cause is the pings of listed nodes to suspects, every 500 ms and outside the budget, which was not tested. The model's single queue is harsher than a real agent, whose connections take turns, and 2,000 real agents were not run again, so this is a mechanism that fits those
 runs and no proof. The next step is to keep votes out of that queue: a connection and thread of their own between registrars, or a registrar that refuses joiners at once while its ballots fail.
 
 ## The operator's directory

@@ -71,7 +71,7 @@ Without registrars, peers still push each inventory, now as a zstd patch: under 
 | The grid grows with the joins | 183 s | The largest agent had 158 MB: a registrar takes a thread and a snapshot for each enrolment. It now serves 8 at once |
 | With that limit, and the machines announced by `node reconcile` | Never | 1,917 were ready after 4 minutes, and the agents' network threads did little but ping |
 | With a budget for pings | 173 s | The largest agent had 112 MB. 200 machines were replaced under 5 outages of registrars, and all 17 flagships were right. A change cost an agent 1.5 ms and 1.7 kB |
-| The same again | Never | 1,805 were ready at the cut. So the budget is not shown to be enough on an overloaded machine |
+| The same again | Never | 1,805 were ready at the cut. So the budget is not shown to be enough on an overloaded machine. See [mass joins](mass-joins.md) |
 
 A slow ping caused up to 24 more, reset its period to 500 ms, and after 1 s had all peers pinged, which made the next ones slow. In the simulation with 300 to 900 ms of latency, the budget takes
 40 nodes from 32 pings a second each to 10.
