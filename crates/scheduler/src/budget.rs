@@ -14,6 +14,9 @@ const MIN_EXTRAPOLATED_TIME: Duration = Duration::from_millis(4);
 const NODE_CORE_SHARE: f64 = 0.2;
 const AVERAGING_SECONDS: f64 = 10.0;
 const MAX_BALANCE_SECONDS: f64 = NODE_CORE_SHARE * AVERAGING_SECONDS;
+/// For the jobs that have started. At the end of the budget, each new job would otherwise start and then be demoted, and
+/// keep its buffers for as long as the low priority takes.
+const OVERDRAFT_SECONDS: f64 = 0.4;
 /// The time constant of the usage that orders users. A user who joins runs alone for at most 0.7 times as long.
 const RANKING_SECONDS: f64 = 0.1;
 const DECAY_INTERVAL: Duration = Duration::from_millis(5);
@@ -66,14 +69,25 @@ impl Budget {
         usage.ranking_seconds += seconds;
     }
 
-    /// A user stops once its usage equals the remaining balance, so a heavy user leaves some for each lighter one.
+    /// Whether a job of `work` may start at the normal priority.
     pub fn allows_normal_priority(&self, work: &Work) -> bool {
+        self.has_balance(work, 0.0)
+    }
+
+    /// Whether a job of `work` that has started may keep the normal priority.
+    pub fn allows_continuation(&self, work: &Work) -> bool {
+        self.has_balance(work, OVERDRAFT_SECONDS)
+    }
+
+    /// A user stops once its usage equals the remaining balance, so a heavy user leaves some for each lighter one.
+    fn has_balance(&self, work: &Work, overdraft_seconds: f64) -> bool {
         let reserved_seconds = match work.is_urgent(self.decay_time) {
             true => 0.0,
             false => MAX_BALANCE_SECONDS / 2.0,
         };
         work.get_cpu_time() < WORK_BUDGET
-            && self.get_usage(work).average_seconds < self.balance_seconds - reserved_seconds
+            && self.get_usage(work).average_seconds
+                < self.balance_seconds + overdraft_seconds - reserved_seconds
     }
 
     /// The work with the lower rank runs first.

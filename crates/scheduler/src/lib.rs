@@ -6,6 +6,7 @@
 //! - **Slices.** A new query's first slice of 3 ms starts at once, unless its user's other works fill all slots. For each
 //!   further slice it needs one of a fixed number of *slots*, which it passes on in [`Work::report_progress`]. `queue` grants a slot to the user with the least
 //!   recent CPU time, and then to that user's work with the least CPU time.
+//!   Under overload, only a few jobs of short queries are under way, and the others wait before their start.
 //! - **Priorities.** Each has its own threads, slots and lock. The indexer has the medium one, but one
 //!   of its threads keeps the normal nice value, for content that queries wait for. A query starts at the process's nice
 //!   value, and is *demoted* to the low priority once it or the node is past its `budget`. A thread cannot lower its

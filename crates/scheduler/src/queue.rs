@@ -3,6 +3,7 @@
 use crate::budget::Budget;
 use crate::runner::Runner;
 use crate::work::{Priority, Work};
+use std::cell::LazyCell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -13,6 +14,11 @@ const MAX_COUNTED_DISK_WAIT: Duration = Duration::from_secs(1);
 /// A saturated host gives each thread its own share of a core, so the new queries of a few users need not take turns.
 /// Their budget bounds the CPU time.
 const MIN_URGENT_SLOT_COUNT: usize = 3;
+/// How many jobs of short queries may be under way, besides two for each slot. Each has buffers of up to some MB outside
+/// the memory pool, and under overload none would finish while all take turns.
+const MAX_STARTED_COUNT: usize = 4;
+/// The same for a new job that is urgent at the normal priority, or whose user has none under way.
+const MAX_PREFERRED_STARTED_COUNT: usize = 16;
 /// Added to the rank of a work at the normal priority that is not urgent.
 const OLD_WORK_RANK: u64 = 1 << 62;
 
@@ -84,6 +90,33 @@ impl Queue {
             |status| matches!(status, Status::Starting | Status::Queued | Status::Slotted);
         self.priority == Priority::Normal
             && (!work.is_urgent(Instant::now()) || self.has_busy_user(work, is_active))
+            || !self.may_start_job(work, &self.list_started_works())
+    }
+
+    /// One for each job of a short query that has started, and that waits for nothing but a slot or a core.
+    fn list_started_works(&self) -> Vec<&Work> {
+        let is_started = |entry: &&Entry| match entry.status {
+            Status::Blocked | Status::WaitingForDisk(_) => false,
+            Status::Slotted | Status::Preempted => true,
+            Status::Starting | Status::Queued => !entry.runner.is_held_back.load(Relaxed),
+        };
+        let works = self
+            .entries
+            .iter()
+            .filter(is_started)
+            .map(|entry| &*entry.runner.work);
+        Vec::from_iter(works.filter(|work| work.is_short_query()))
+    }
+
+    fn may_start_job(&self, work: &Work, started_works: &[&Work]) -> bool {
+        let count = started_works.len().saturating_sub(2 * self.slot_count);
+        let is_preferred = || {
+            self.priority == Priority::Normal && work.is_urgent(Instant::now())
+                || started_works.iter().all(|other| other.user != work.user)
+        };
+        count < MAX_STARTED_COUNT
+            || !work.is_short_query()
+            || count < MAX_PREFERRED_STARTED_COUNT && is_preferred()
     }
 
     /// Whether the other works of the user of `work` have `slot_count` runners whose status `is_counted`.
@@ -157,7 +190,7 @@ impl Queue {
     /// Demotes `work` if `cpu_time` exhausts a budget of the normal priority.
     pub fn charge_work(&mut self, work: &Work, cpu_time: Duration) {
         self.budget.charge_work(work, cpu_time, Instant::now());
-        if self.priority == Priority::Normal && !self.budget.allows_normal_priority(work) {
+        if self.priority == Priority::Normal && !self.budget.allows_continuation(work) {
             work.is_over_budget.store(true, Relaxed);
         }
     }
@@ -210,11 +243,14 @@ impl Queue {
 
     /// The index and the rank of the queued entry that gets the next slot.
     fn find_first_queued(&self, skips_busy_users: bool) -> Option<(usize, (u64, Duration))> {
+        let started_works = LazyCell::new(|| self.list_started_works());
         let entries = self.entries.iter().enumerate();
         entries
             .filter(|(_, entry)| {
                 let work = &entry.runner.work;
                 entry.status == Status::Queued
+                    && (!entry.runner.is_held_back.load(Relaxed)
+                        || self.may_start_job(work, &started_works))
                     && !self.has_max_disk_waits(work)
                     && !(skips_busy_users && self.has_busy_user(work, |it| it == Status::Slotted))
             })
@@ -303,6 +339,39 @@ mod tests {
         });
         let (running, queued) = ((false, Status::Slotted), (true, Status::Queued));
         assert_eq!(states, [running, queued, queued, running]);
+    }
+
+    #[test]
+    fn backlog_starts_few_jobs_at_once_and_all_in_the_end() {
+        let threads = Arc::new(Threads::new(0).unwrap());
+        let worker = threads.take_worker(Priority::Normal).unwrap();
+        for (priority, user_count, expected_count) in [
+            (Priority::Low, 1, 6),
+            (Priority::Low, 50, 18),
+            (Priority::Normal, 5, 18),
+        ] {
+            let mut queue = Queue::new(priority, 1);
+            for index in 0..100 {
+                let work = Work::for_user(&format!("user-{}", index % user_count));
+                let work = Arc::new(work.limit_urgency(Duration::from_secs(600)));
+                let runner = Runner::new(work, worker.clone());
+                (runner.is_held_back).store(queue.needs_first_slot(&runner.work), Relaxed);
+                queue.add_runner(runner.clone(), Status::Starting);
+                queue.set_status(&runner, Status::Queued);
+            }
+            let mut max_count = 0;
+            while let Some(entry) = queue.entries.iter().find(|it| it.status == Status::Slotted) {
+                let runner = entry.runner.clone();
+                runner.is_held_back.store(false, Relaxed);
+                max_count = max_count.max(queue.list_started_works().len());
+                runner.work.add_cpu_time(Duration::from_millis(3));
+                match runner.work.get_cpu_time() < Duration::from_millis(12) {
+                    true => queue.set_status(&runner, Status::Queued),
+                    false => queue.remove_runner(&runner),
+                }
+            }
+            assert_eq!((max_count, queue.entries.len()), (expected_count, 0));
+        }
     }
 
     #[test]

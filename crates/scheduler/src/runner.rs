@@ -25,6 +25,8 @@ pub(crate) struct Runner {
     is_slot_granted: AtomicBool,
     /// See [`Scheduler::spawn_at_normal_nice`].
     pub keeps_nice: AtomicBool,
+    /// Its job has not started, since it needs a slot first.
+    pub is_held_back: AtomicBool,
     wait_count: AtomicUsize,
     pin_count: AtomicUsize,
     disk_wait_nanos: AtomicU64,
@@ -56,6 +58,7 @@ impl Runner {
             thread: OnceLock::new(),
             is_slot_granted: AtomicBool::new(false),
             keeps_nice: AtomicBool::new(false),
+            is_held_back: AtomicBool::new(false),
             wait_count: AtomicUsize::new(0),
             pin_count: AtomicUsize::new(0),
             disk_wait_nanos: AtomicU64::new(0),
@@ -67,10 +70,10 @@ impl Runner {
         self: Arc<Self>,
         scheduler: Scheduler,
         priority: Priority,
-        needs_slot: bool,
         job: impl FnOnce() + Send + 'static,
     ) {
         self.worker.clone().start_job(Box::new(move || {
+            let needs_slot = self.is_held_back.load(Relaxed);
             CONTEXT.set(Some(Context {
                 scheduler,
                 runner: self,
@@ -78,7 +81,7 @@ impl Runner {
                 slice_end: Instant::now() + SLICE_DURATION,
             }));
             if needs_slot {
-                access_context(Context::wait_for_slice);
+                access_context(Context::wait_for_first_slice);
             }
             // The panic hook has printed the message, and the job's owner sees its channel closed.
             let _ = catch_unwind(AssertUnwindSafe(job));
@@ -122,6 +125,18 @@ impl Context {
     fn leave_monitor(&self) {
         let priority = self.runner.work.get_priority().max(self.priority);
         self.scheduler.get_monitor().remove_active_runner(priority);
+    }
+
+    fn wait_for_first_slice(&mut self) {
+        self.wait_for_slice();
+        if self.priority == Priority::Normal {
+            // The budget may have ended meanwhile.
+            self.charge_slice().review_budget(&self.runner.work);
+            if self.runner.work.get_priority() != Priority::Normal {
+                self.wait_for_slice();
+            }
+        }
+        self.runner.is_held_back.store(false, Relaxed);
     }
 
     fn wait_for_slice(&mut self) {

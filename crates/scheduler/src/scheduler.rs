@@ -85,11 +85,11 @@ impl Scheduler {
         job: impl FnOnce() + Send + 'static,
     ) {
         let mut queue = self.get_queue(priority).lock();
-        let needs_slot = queue.needs_first_slot(&runner.work);
+        (runner.is_held_back).store(queue.needs_first_slot(&runner.work), Relaxed);
         queue.add_runner(runner.clone(), Status::Starting);
         drop(queue);
         self.get_monitor().add_active_runner();
-        runner.start_job(self.clone(), priority, needs_slot, job);
+        runner.start_job(self.clone(), priority, job);
     }
 
     pub(crate) fn get_monitor(&self) -> &Monitor {

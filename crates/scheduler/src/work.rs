@@ -82,6 +82,11 @@ impl Work {
         *self.urgency_end.lock() = Some(Instant::now() + duration);
     }
 
+    /// Whether it is a query that has not become long or been cancelled.
+    pub(crate) fn is_short_query(&self) -> bool {
+        self.urgency_end.lock().is_some() && !self.is_long() && !self.is_cancelled.load(Relaxed)
+    }
+
     pub(crate) fn is_urgent(&self, now: Instant) -> bool {
         self.urgency_end.lock().is_none_or(|end| now < end)
     }
