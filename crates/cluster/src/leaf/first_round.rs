@@ -22,6 +22,8 @@ use tokio::time::{Instant, sleep};
 const MAX_PERMIT_DURATION: Duration = Duration::from_millis(50);
 /// Added to the rank of a query that has reached the node late.
 const LATE_USER_SHARE: u32 = 2;
+/// A smaller reply is kept for hedges without a reservation.
+const MIN_RESERVED_REPLY_BYTES: u64 = 32 << 10;
 /// A reply is copied into its message.
 const COPIES_PER_REPLY: usize = 2;
 
@@ -46,13 +48,20 @@ struct Scan<O: Operator> {
 impl ScanState {
     /// The result of a scan that is done, with the memory for sending it.
     fn take_reply(&mut self, call: &NodeCall) -> Option<Result<Block, GapReason>> {
-        let Some(reservation) = self.reply_reservation.take() else {
-            return self.latest.clone();
-        };
-        call.hold_until_sent(reservation);
-        let byte_count = self.latest.iter().flatten().map(Block::get_size_bytes);
+        let sizes = self.latest.iter().flatten().map(Block::get_size_bytes);
+        let byte_count = sizes.sum::<usize>() as u64;
         let budget = call.session.resources.get_budget(Purpose::Retained);
-        self.cache_reservation = budget.try_reserve(byte_count.sum::<usize>() as u64);
+        self.cache_reservation = match self.reply_reservation.take() {
+            Some(reservation) => {
+                call.hold_until_sent(reservation);
+                budget.try_reserve(byte_count)
+            }
+            None if byte_count < MIN_RESERVED_REPLY_BYTES || self.cache_reservation.is_some() => {
+                return self.latest.clone();
+            }
+            // It has inline tuples, and a query may wait for other nodes until its timeout.
+            None => budget.try_reserve_spare(byte_count),
+        };
         match self.cache_reservation {
             Some(_) => self.latest.clone(),
             None => self.latest.take(),

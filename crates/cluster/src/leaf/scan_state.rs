@@ -21,6 +21,6 @@ pub(super) struct ScanState {
     pub is_done: bool,
     /// Of a large final reply that no call has taken yet.
     pub reply_reservation: Option<Reservation>,
-    /// Of such a reply afterwards.
+    /// Of a large reply that is kept for further calls.
     pub cache_reservation: Option<Reservation>,
 }
