@@ -53,7 +53,7 @@ Hosts that a semi-join will reduce send only their newest tuples with the count.
 a straggler leaves it idle. The semi-join's reply then waits 47 ms behind the lines.
 
 **A wrong guess, which those runs still had.** The gateways' fetch started once each winner had a link, since I assumed that one host logs a request's pair. Three do, and each extends the link's times, which are part of the
-gateways' arguments. So every gateway fetched twice, and the second fetch was a further round of 21 ms. It now starts when the link round has no healthy node left.
+gateways' arguments. So every gateway fetched twice, and the second fetch was a further round of 21 ms. It now starts when the link round has no healthy node left: on the local fleet, a gateway then fetched once in each of six queries, whose results equalled those without a prefetch.
 
 Two later changes were not timed. Equal arguments are encoded once: encoding the gateways' links was 2% of the coordinator's profile for each time that their call was built. A node that still works on an earlier
 set of winners is awaited, and asked only for the new ones.
