@@ -21,7 +21,7 @@ A slow call now logs its cause.
 
 ## What failed
 
-- **The simulation of a heavy tail shows no gain.** `print_useful_answer_times` has 500 nodes whose calls take 9 ms at p50, 150 at p99 and 500 at p99.9, with 2% of the hosts three times slower.
+- **The simulation of a heavy tail shows no gain.** It has since been [replaced](cheap-later-passes.md), and had 500 nodes whose calls take 9 ms at p50, 150 at p99 and 500 at p99.9, with 2% of the hosts three times slower.
   With evenly spread matches and 200 queries, the useful answer's p50, p90 and p99 were 702, 1,039 and 1,837 ms before, and 729, 1,033 and 1,915 with the first five changes.
   The slowest of 500 such calls takes about 450 ms, twice in a pass, so both are near that model's floor. It lacks the priorities, the memory limit and the coordinator's CPU time.
   The test now puts the matches on the slow hosts, which was not compared.

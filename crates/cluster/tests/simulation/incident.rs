@@ -40,8 +40,8 @@ const PAUSE_DURATION: Duration = Duration::from_secs(20);
 const QUERY_PERIOD: Duration = Duration::from_millis(500);
 const QUERIES_PER_CHECKED_QUERY: u32 = 25;
 const TRACE_COUNT: u32 = 1_500;
-/// A coordinator can then keep the replies of about five queries, as at the real size.
-const QUERY_MEMORY_BYTES: u64 = 4 << 20;
+/// A coordinator can then keep the replies of a few queries only. Their size grows with the number of nodes.
+const QUERY_MEMORY_BYTES_PER_NODE: u64 = 35_000;
 
 struct QueryResult {
     /// Until the first revision that covers all healthy nodes.
@@ -153,7 +153,7 @@ fn draw_saturated_latency(rng: &mut StdRng) -> Duration {
 async fn start_fleet(seed: u64, node_count: usize) -> Fleet {
     let events = generate_incident_events(&mut StdRng::seed_from_u64(seed), node_count);
     let limits = Limits {
-        query_memory_bytes: QUERY_MEMORY_BYTES,
+        query_memory_bytes: QUERY_MEMORY_BYTES_PER_NODE * node_count as u64,
         ..Limits::default()
     };
     let fleet = Fleet::new(seed, events, limits).start_agents().await;
