@@ -77,6 +77,7 @@ def create_plan(names: list[str], data_directory: str) -> Plan:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--addresses", type=Path, required=True, help="a file with each node's HOST:PORT on a line")
+    parser.add_argument("--regions", type=Path, help="a file with each node's region on a line")
     parser.add_argument("--data-directory", required=True, help="where each server keeps its logs and state")
     parser.add_argument("--output", type=Path, required=True, help="a new directory, which each machine needs")
     arguments = parser.parse_args()
@@ -91,6 +92,8 @@ def main() -> None:
         + [f"--state-directory={arguments.data_directory}/state/{{name}}"],
         text=True,
     )
+    for node, region in enumerate(arguments.regions.read_text().split() if arguments.regions else []):
+        inventory = inventory.replace(f'"<{node}>"', f'"<{node}>"\nlabels = {{ region = "{region}" }}')
     for node, address in enumerate(addresses):
         inventory = inventory.replace(f"<{node}>", address)
     (output / "inventory.toml").write_text(inventory)
