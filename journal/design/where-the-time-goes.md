@@ -128,3 +128,7 @@ A Python program asked for random bytes on connections that had been idle for ab
 | 1 kB from each of 16 | 5 / 19 | 5 / 13 | 7 / 27 |
 
 My guess was wrong: BBR is the fastest. A fleet with Linux's usual CUBIC will have slower rounds than the measured ones. The count's 4 MB explain about 35 ms of its round, so most of the transit is the agents' own work on messages.
+
+## The questions for 100 machines
+
+What is the peak rate of right answers with real packets, and how long does the flagship take across three regions? One machine has neither packet costs nor a core for each node.
