@@ -129,6 +129,44 @@ A Python program asked for random bytes on connections that had been idle for ab
 
 My guess was wrong: BBR is the fastest. A fleet with Linux's usual CUBIC will have slower rounds than the measured ones. The count's 4 MB explain about 35 ms of its round, so most of the transit is the agents' own work on messages.
 
+## 498 servers, 886035a2
+
+A cluster of 1,000 was refused again. The build had the same code as that commit, without the Kubernetes source.
+
+**Every query had a useful answer: 267, 411 and 571 ms at p50, p90 and p99, and 765 at most.** That is 2.8 and 6 times the limit. None was refused or wrong, 394 of 500 final answers were right within 30 s, and no agent exceeded 209 MB.
+These machines lost 3% of their time to the hypervisor at the median and 13% at most, against 6% and 30% in the last run. So the gain is not all the code's, and the run does not separate the changes.
+
+| Phase | Half finished | 90% | The last | Computing | Waiting for a core | Disk | Other wait on the node | Sending and transit | Finished, waiting for others | Why the last was last, mean ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Client to coordinator | | | 3 / 36 | | | | | | | |
+| Count, 493 nodes | 29 / 84 | 39 / 99 | 67 / 187 | 4% | 3% | 0% | 4% | 68% | 21% | Transit 44, the run queue 16. Two in five were payment or checkout hosts |
+| Semi-join, 8 nodes | 40 / 116 | 61 / 182 | 61 / 182 | 1% | 3% | 0% | 5% | 54% | 37% | Its reply waited 47 behind the prefetched lines |
+| Lines of the other nodes, after the join | 4 / 60 | 8 / 81 | 14 / 115 | 0% | 0% | 0% | 0% | 60% | 40% | Transit, 20 |
+| Lines of 29 gateways | 10 / 59 | 18 / 64 | 22 / 73 | 2% | 1% | 0% | 2% | 63% | 32% | Transit, 22 |
+| Between the rounds, on the coordinator | | | 27 / 148 | | | | | | | |
+| Last round to the client | | | 13 / 129 | | | | | | | |
+
+A node now gets 1.3 count calls and 0.5 probes for each query, against 2.1 and 6.2. Only 13 times did a first revision lack a healthy node.
+
+**What stands in the way, worst first:**
+
+1. **The coordinator's one core.** It receives, joins and forwards about 3 MB beside a service that takes 60%. The median was 227 ms on the best coordinator and 359 on the worst.
+2. **Final answers.** The two unindexed nodes needed about 75 s, so nearly all queries of the first 50 s missed the 30 s. From 75 s on, none took over 6 s.
+3. **Broad linked steps.** 1.3 million matches had their first page after 0.6 and 0.8 s, and their count after 4.5 and 5.0 s and 3.1 GB.
+
+Afterwards, on idle hosts, 100 queries took 183 ms at p50 and 404 at p99. 52 without the prefetch took 186 and 464, so its gain at the median is within the noise there.
+
 ## The questions for 100 machines
 
 What is the peak rate of right answers with real packets, and how long does the flagship take across three regions? One machine has neither packet costs nor a core for each node.
+
+The build was that of the run above. These machines had another processor model, and their idle hosts were no faster than 498 of the others.
+
+| Offered, per second | 2 | 10 | 19 | 31 | 46 | 71 | 162 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Right answers per second | 2 | 10 | 19 | 30 | 37 | 23 | 23 |
+| Useful answer, p50 / p99 in ms | 173 / 741 | 179 / 739 | 270 / 1,299 | 325 / 1,058 | 734 / refused | Refused | Refused |
+
+The first stage had 100 queries, and the others 12 s. The rounds mostly waited last for one of the two payment hosts, which have all retries of this fleet. The earlier build had 147 / 466 ms and a peak of 22, on other machines.
+
+In three regions, 66 and 80 ms from the coordinators and 140 ms from each other, 200 queries took 513 ms at p50 and 951 at p99. The count took 160 ms and the fetch 277, since links make it two crossings, and the prefetch runs only in one region.
