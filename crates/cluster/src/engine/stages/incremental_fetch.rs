@@ -176,7 +176,7 @@ impl<'f> IncrementalFetch<'f> {
             let nodes = BTreeSet::<NodeIndex>::from_iter(
                 lacking_all.flat_map(|(_, nodes)| nodes.iter().copied()),
             );
-            let arguments = members.list_arguments_of(pass, earlier, |it| nodes.contains(&it));
+            let mut arguments = members.list_arguments_of(pass, earlier, |it| nodes.contains(&it));
             let operator = (self.build_operator)(earlier);
             let (reply, answered) =
                 pass.gather_kept(operator.clone(), arguments.clone(), is_oversized);
@@ -184,6 +184,8 @@ impl<'f> IncrementalFetch<'f> {
             let mut answered = BTreeSet::from_iter(answered);
             // A node that still works on the earlier fetch would otherwise read those lines twice.
             if earlier != self.fingerprints {
+                // A node can have both a kept reply and an outstanding call.
+                arguments.retain(|(node, _)| !answered.contains(node));
                 let arguments = retain_outstanding(pass, &operator, arguments);
                 answered.extend(arguments.iter().map(|(node, _)| node));
                 self.requests
