@@ -170,3 +170,7 @@ The build was that of the run above. These machines had another processor model,
 The first stage had 100 queries, and the others 12 s. The rounds mostly waited last for one of the two payment hosts, which have all retries of this fleet. The earlier build had 147 / 466 ms and a peak of 22, on other machines.
 
 In three regions, 66 and 80 ms from the coordinators and 140 ms from each other, 200 queries took 513 ms at p50 and 951 at p99. The count took 160 ms and the fetch 277, since links make it two crossings, and the prefetch runs only in one region.
+
+## The question for the last run
+
+Does the result on 498 machines hold on other machines and other queries, with the gateways' single fetch and the later fixes?
