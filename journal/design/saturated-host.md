@@ -44,7 +44,7 @@ An allocator that records stacks showed what an overloaded agent held. It had 40
 
 | Holder | MiB | Change |
 | --- | --- | --- |
-| Count replies with inline tuples, which each waiting query keeps for hedges | 125 | From 32 KiB they are reserved. Without room, a hedge scans again |
+| Count replies with inline tuples, which each waiting query keeps for hedges | 125 | From 32 KiB they are reserved. Without room, a hedge scans again. The peak was not measured afterwards |
 | Buffers of 200 half-done jobs: tuples, tails and lines | About 100 | The bound on jobs. The next run had about 30 |
 | The program's own pages | 37 | |
 
