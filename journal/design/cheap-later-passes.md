@@ -32,8 +32,15 @@ The oracle checks one query in 25. Cells are three seeds, on 120 nodes.
 The four were not measured apart. **The final answer's median is worse.** A slow disk now gets its fetch at once, and then another when a second slow node changes the winners.
 A waiting query with 100 or 250 timelines reserves 145 bytes more than one without any (`later_passes`).
 
-**On 500 nodes with the same 4 MB of memory, the simulation shows no gain in the p99:** 3.3 to 7.2 s, and 7.5 calls of each node. An older build had 4.1 to 6.3 s and 6.4 to 7.5 calls, with a slightly different workload.
-The nodes' reports alone fill that memory, so 28% of the passes in the first 3 s were not repeatable. That is how the design degrades. An agent has 160 MB. The memory now grows with the fleet, and that was not run again.
+On 500 nodes, the gain depends on the memory for replies. An agent has 160 MB, and real replies are larger than these.
+
+| Build | Query memory | p50 ms | p90 | p99 | Calls of each node | MB for each query |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 4 MB | 596, 626, 630 | 3,068, 3,073, 2,096 | 8,901, 5,780, 3,370 | 6.4 to 7.7 | 3.5 to 4.0 |
+| All | 4 MB | 728, 695, 718 | 2,335, 1,536, 1,993 | 7,239, 3,268, 4,137 | 7.5 to 7.7 | 4.7 to 4.8 |
+| All, with other later commits | 17.5 MB | 504, 522, 557 | 954, 1,002, 969 | 1,553, 1,601, 1,484 | 4.5 to 4.8 | 2.7 to 2.8 |
+
+With 4 MB, 28% of the passes in the first 3 s were not repeatable. **Such a coordinator has a worse median and more traffic than before.** The old build was not run with 17.5 MB, so the last row has no baseline.
 
 ## 498 machines, with the first four changes
 
