@@ -130,10 +130,12 @@ impl ResultWriter {
 
     /// Sends those of `frames` that the client lacks, and then `page`. With `may_repeat`, the client keeps the lines.
     pub async fn send_page(&self, mut page: TimelinePage, frames: Vec<Frame>, may_repeat: bool) {
-        let group = self
-            .lines
-            .lock()
-            .assign_groups(&mut page, frames, may_repeat);
+        let group = {
+            let lines = &mut *self.lines.lock();
+            let group = lines.assign_groups(&mut page.line_groups, frames, may_repeat);
+            page.kept_groups = list_numbers(&lines.groups);
+            group
+        };
         if let Some(group) = group {
             self.wait_until_empty().await;
             self.sender.try_send(group).ok();
@@ -165,10 +167,10 @@ impl SentLines {
         }
     }
 
-    /// Sets the groups of `page`, which hold exactly `frames`. Returns the one that is new.
+    /// Sets `line_groups` to the groups that hold exactly `frames`. Returns the one that is new.
     fn assign_groups(
         &mut self,
-        page: &mut TimelinePage,
+        line_groups: &mut Vec<u32>,
         frames: Vec<Frame>,
         may_repeat: bool,
     ) -> Option<Outgoing> {
@@ -187,9 +189,10 @@ impl SentLines {
         }));
         let unused_count = self.groups.len();
         self.groups.extend(used_groups);
-        frames.retain(|(hash, _)| missing_hashes.contains(hash));
+        // Two replies of a node can be equal, and the test above needs a group without repeated hashes.
+        frames.retain(|(hash, _)| missing_hashes.remove(hash));
         let new_group = (!frames.is_empty()).then(|| self.add_group(frames));
-        page.line_groups = list_numbers(&self.groups[unused_count..]);
+        *line_groups = list_numbers(&self.groups[unused_count..]);
 
         let mut kept_bytes: usize = self.groups.iter().map(|group| group.byte_count).sum();
         self.groups.retain(|group| {
@@ -197,7 +200,6 @@ impl SentLines {
             kept_bytes -= if is_kept { 0 } else { group.byte_count };
             is_kept
         });
-        page.kept_groups = list_numbers(&self.groups);
         let hashes = self.groups.iter().flat_map(|group| &group.frame_hashes);
         self.known_hashes = hashes.copied().collect();
         self.unsent_frames.clear();
@@ -217,4 +219,45 @@ fn get_location(frame: &Frame) -> (usize, usize) {
 
 fn list_numbers(groups: &[Group]) -> Vec<u32> {
     groups.iter().map(|group| group.number).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The hashes of the frames in the groups of a page that has one frame for each of `texts`, in increasing order.
+    fn list_page_hashes(lines: &mut SentLines, texts: &[&'static str]) -> Vec<u64> {
+        let build_frame = |text: &&'static str| Frame::new(0, FrameKind::Text, Bytes::from(*text));
+        let mut numbers = Vec::new();
+        lines.assign_groups(&mut numbers, texts.iter().map(build_frame).collect(), true);
+        let groups = (lines.groups.iter()).filter(|group| numbers.contains(&group.number));
+        let mut hashes = Vec::from_iter(groups.flat_map(|group| group.frame_hashes.clone()));
+        hashes.sort_unstable();
+        hashes
+    }
+
+    #[test]
+    fn each_page_has_each_of_its_frames_once() {
+        let pages: [&[&str]; 5] = [
+            &["a"],
+            &["a", "b"],
+            &["a", "b", "b"],
+            &["b", "b"],
+            &["c", "a", "c"],
+        ];
+        for (first, second) in pages.iter().flat_map(|first| pages.map(|it| (*first, it))) {
+            let mut lines = SentLines::default();
+            for texts in [first, second, first] {
+                let hash_text = |text: &&'static str| lines.hasher.hash_one(Bytes::from(*text));
+                let mut expected = Vec::from_iter(texts.iter().map(hash_text));
+                expected.sort_unstable();
+                expected.dedup();
+                assert_eq!(
+                    list_page_hashes(&mut lines, texts),
+                    expected,
+                    "{first:?}, {second:?}"
+                );
+            }
+        }
+    }
 }
