@@ -17,6 +17,7 @@ The history behind the code: each problem, the options with their numbers, and w
 - [Calls: span operators, durations and the graph](design/calls.md)
 - [What a flagship costs one node](design/candidate-shapes.md)
 - [`patterns`, `compare` and top groups](design/causes.md)
+- [A later pass costs only what has changed](design/cheap-later-passes.md)
 - [The choice of an event's time](design/choice-of-a-time.md)
 - [A client in a partition, and in a restart of all agents](design/client-in-an-outage.md)
 - [Which clock was stepped](design/clock-steps.md)
@@ -32,6 +33,7 @@ The history behind the code: each problem, the options with their numbers, and w
 - [The check of edited files, beside the rounds](design/deferred-check.md)
 - [A deleted log is a gap](design/deleted-gaps.md)
 - [A trace's duration counts the time between nodes](design/duration-between-nodes.md)
+- [Figures that the manual no longer has](design/earlier-figures.md)
 - [Edits in place](design/edits-in-place.md)
 - [Error lines, sectors and smaller tables](design/error-lines-and-sectors.md)
 - [Evidence for another zone, year, pass or line end](design/evidence-for-other-times.md)
@@ -62,6 +64,7 @@ The history behind the code: each problem, the options with their numbers, and w
 - [Backfill speed, memory and order](design/indexer-speed.md)
 - [The whole investigation in the page](design/investigation-in-the-page.md)
 - [The planner's thresholds](design/join-plans.md)
+- [Kubernetes: joining by service account token, and pods' labels](design/kubernetes.md)
 - [A node that a query reaches late](design/late-nodes.md)
 - [Line search and export](design/line-search.md)
 - [Recognising a line by its skeleton](design/line-skeletons.md)
@@ -69,7 +72,9 @@ The history behind the code: each problem, the options with their numbers, and w
 - [Linked IDs](design/linked-ids.md)
 - [Making the log parser fast](design/log-parser-speed.md)
 - [Recognising logs without configuration](design/log-recognition.md)
+- [Loki's query API](design/loki-api.md)
 - [Mass failure](design/mass-failure.md)
+- [Mass joins: retries kept the registrars from voting](design/mass-joins.md)
 - [Membership](design/membership.md)
 - [One memory pool](design/memory-pool.md)
 - [What a flagship costs each node, and what a file costs a query](design/node-cost.md)
@@ -81,6 +86,7 @@ The history behind the code: each problem, the options with their numbers, and w
 - [Evaluating a pattern under clock skew](design/pattern-search.md)
 - [Giving the peers their best configuration](design/peer-tuning.md)
 - [A phrase can end with a key](design/phrase-ends-with-a-key.md)
+- [Prefetch of the predicted winners](design/prefetch.md)
 - [Prefix sets](design/prefix-sets.md)
 - [Sharing a node: slices, users and two priorities](design/priority.md)
 - [The independent check of the promises for 0.4.0](design/promise-check-0.4.0.md)
@@ -96,10 +102,13 @@ The history behind the code: each problem, the options with their numbers, and w
 - [Which of resumption's checks can go](design/resumption-checks.md)
 - [Revisions: when a round stops waiting](design/revisions.md)
 - [Routes and regions](design/routes.md)
+- [A slow, saturated host](design/saturated-host.md)
 - [What a query reads of a segment](design/segment-summaries.md)
 - [Sharing the check of edited files](design/shared-check-of-edits.md)
 - [Shared tuples, and tuples with the count](design/shared-tuples.md)
 - [Shares, earlier periods, the oldest lines and saved results](design/shares-and-order.md)
+- [Sign-in: the server signs for each person, and every agent checks it](design/sign-in.md)
+- [Route searches overloaded the hosts that were only slow](design/slow-hosts.md)
 - [Which nodes a first revision does not wait for](design/slow-nodes.md)
 - [Extracted fields, aliases and the units of durations](design/source-fields.md)
 - [Telling a stalled node from a slow one](design/stall-detection.md)
@@ -108,6 +117,7 @@ The history behind the code: each problem, the options with their numbers, and w
 - [The order of a stream's files, and the times of undated lines](design/stream-order.md)
 - [systemd's journal as a source](design/systemd-journal.md)
 - [Readiness and the watchdog](design/systemd-unit.md)
+- [Template rollups](design/template-rollups.md)
 - [Terminal output](design/terminal-output.md)
 - [Timelines in true order](design/timeline-order.md)
 - [Aggregates over many values](design/top-values.md)
@@ -122,6 +132,7 @@ The history behind the code: each problem, the options with their numbers, and w
 - [Filters that read whole logs on realistic data](design/variable-tokens.md)
 - [What waiting queries cost new ones](design/waiting-queries.md)
 - [The web UI's structure](design/web-ui.md)
+- [A week's flagship on 100 agents](design/week-on-a-fleet.md)
 - [Segments for a week on a slow disk](design/week-segments.md)
 - [Where the time of the incident's trace query goes](design/where-the-time-goes.md)
 - [The wire format](design/wire-format.md)
