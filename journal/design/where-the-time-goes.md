@@ -174,3 +174,30 @@ In three regions, 66 and 80 ms from the coordinators and 140 ms from each other,
 ## The question for the last run
 
 Does the result on 498 machines hold on other machines and other queries, with the gateways' single fetch and the later fixes?
+
+## 498 servers, d9497481
+
+**It did not hold: 327, 522 and 1,690 ms at p50, p90 and p99, and 2,837 at most.** Every query again had a useful answer, and none was refused or wrong. 351 of 500 final answers were right within 30 s, and no agent exceeded 209 MB.
+These machines lost 4% of their time at the median and 17% at most. One run on each set of machines cannot tell whether they or the later commits made the difference.
+
+| Phase | Half finished | 90% | The last | Computing | Waiting for a core | Disk | Other wait on the node | Sending and transit | Finished, waiting for others | Why the last was last, mean ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Client to coordinator | | | 5 / 118 | | | | | | | |
+| Count, 494 nodes | 36 / 110 | 47 / 168 | 91 / 432 | 4% | 3% | 0% | 4% | 67% | 22% | Transit 59, the run queue 25 |
+| Semi-join, 8 nodes | 40 / 109 | 60 / 188 | 60 / 188 | 1% | 3% | 0% | 5% | 52% | 39% | Its reply took 46 |
+| Lines of the other nodes, after the join | 3 / 44 | 4 / 62 | 8 / 107 | 0% | 0% | 0% | 0% | 58% | 42% | Transit, 13 |
+| Lines of 29 gateways | 12 / 65 | 21 / 70 | 29 / 124 | 2% | 1% | 0% | 2% | 63% | 31% | Transit, 26 |
+| Between the rounds, on the coordinator | | | 26 / 297 | | | | | | | |
+| Last round to the client | | | 30 / 412 | | | | | | | |
+
+**The tail is two bursts.** Of the 20 slowest queries, 13 were due between 60 and 66 s, when the eight scans and the first waiting queries reached their timeout. Four were due at 103 and 104 s, when the last
+unindexed node finished, and three of those waited 0.4 to 1.4 s before their first round. That these events are the causes is a guess from their times.
+
+**What stands in the way, worst first:**
+
+1. **Work that many queries start at once,** at a timeout or when a sick node returns. It runs on the coordinators' engine threads and in the client, beside new queries.
+2. **The coordinator's one core.** Lines are 2.3 of its 3.3 MB, so the client could read them from the relays. A gateway now fetches once, but the wait for its lines is no shorter.
+3. **Final answers** wait for the unindexed nodes, which took up to 103 s. The target needs 42.
+4. **Twice as many machines** will have more late hosts in each round. Nothing was measured beyond 499.
+
+On idle hosts, 100 queries took 215 ms at p50 and 445 at p99. The broad step had its first page after 0.7 and 0.9 s, and its count after 5.1 and 6.9 s and 3.1 GB.
