@@ -18,6 +18,7 @@ The history behind the code: each problem, the options with their numbers, and w
 - [What a flagship costs one node](design/candidate-shapes.md)
 - [`patterns`, `compare` and top groups](design/causes.md)
 - [A later pass costs only what has changed](design/cheap-later-passes.md)
+- [The last check of the promises before 0.4.0](design/check-of-the-promises-0.4.0.md)
 - [The choice of an event's time](design/choice-of-a-time.md)
 - [A client in a partition, and in a restart of all agents](design/client-in-an-outage.md)
 - [Which clock was stepped](design/clock-steps.md)

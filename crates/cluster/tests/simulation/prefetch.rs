@@ -220,3 +220,34 @@ async fn run_seed(seed: u64) {
 fn answers_with_a_prefetch_are_right_for_their_coverage() {
     run_seeds_of("0..8", |seed| simulate(run_seed(seed)));
 }
+
+/// Short pauses make nodes leave and rejoin passes, while the straggler changes the winners.
+async fn run_seed_with_pauses(seed: u64) {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let (fleet, _) = &start_warm_fleet(create_fleet(seed, &["error"])).await;
+    fleet.switch.state.lock().latency_ms = 1..8;
+    let pause_nodes =
+        (PAYMENT_NODES.start..NODE_COUNT).filter(|&node| node <= ROUTER || node % 3 == 0);
+    let pauses = join_all(pause_nodes.map(|node| {
+        let times = [(); 3].map(|()| (rng.random_range(0..400), rng.random_range(20..250)));
+        async move {
+            for (delay_ms, duration_ms) in times {
+                sleep(Duration::from_millis(delay_ms)).await;
+                fleet.set_fault(node, Fault::Pause, true);
+                sleep(Duration::from_millis(duration_ms)).await;
+                fleet.set_fault(node, Fault::Pause, false);
+            }
+        }
+    }));
+    let request = &build_flagship();
+    let queries = join_all((0..6).map(async |index| {
+        sleep(Duration::from_millis(100 * index)).await;
+        run_with_revisions(fleet, 0, request).await;
+    }));
+    join(queries, pauses).await;
+}
+
+#[test]
+fn node_with_a_kept_and_an_outstanding_fetch_gives_each_line_once() {
+    run_seeds_of("1..2", |seed| simulate(run_seed_with_pauses(seed)));
+}
