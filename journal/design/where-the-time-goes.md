@@ -201,3 +201,8 @@ unindexed node finished, and three of those waited 0.4 to 1.4 s before their fir
 4. **Twice as many machines** will have more late hosts in each round. Nothing was measured beyond 499.
 
 On idle hosts, 100 queries took 215 ms at p50 and 445 at p99. The broad step had its first page after 0.7 and 0.9 s, and its count after 5.1 and 6.9 s and 3.1 GB.
+
+## One machine, 1b2ea753
+
+The same command and seed as for 82d0dc3a gave 181, 296 and 560 ms at p50, p90 and p99, and 259 of 500 final answers, in one run. **So the changes for large fleets gained nothing here,** and the p99 was 110 ms worse.
+The count took 63 ms at p50, the join 12 and the fetch 77. Each mostly waited last for a saturated host, whose CPU time none of those changes reduces.
