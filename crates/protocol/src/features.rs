@@ -17,7 +17,7 @@ use insitu_query::syntax::{parse_filter, parse_pattern};
 pub type FeatureLevel = u32;
 
 /// This release's level.
-pub const FEATURE_LEVEL: FeatureLevel = 3;
+pub const FEATURE_LEVEL: FeatureLevel = 4;
 /// From this level on, an owner knows the step of undecided IDs.
 pub const CANDIDATE_LEVEL: FeatureLevel = 3;
 /// From this level on, a node keeps cursors for a follower.
