@@ -1,0 +1,34 @@
+"""1513. After a kill -9 or a power loss, a live log that is cut short has no `deleted` gap.
+
+The agent lists, indexes and serves 4,000 lines, and is killed 70 s after the last write. The log then loses its second
+half. --control stops the agent with SIGTERM.
+"""
+
+# seconds: 75
+
+import os
+import signal
+import time
+
+from single_node import Cluster, append_lines, check_lost_window, count_window, create_lines, run_check, write_log
+
+
+def check(root, is_control):
+    start_time, path = time.time() - 8000, f"{root}/logs/app.log"
+    lines, window = create_lines(start_time, 4000), (start_time + 2499.5, start_time + 3499.5)
+    write_log(f"{path}.1", create_lines(start_time - 1000, 1000), start_time)
+    write_log(path, lines[:10])
+    cluster = Cluster(root, "agent", [path]).start_agent()
+    cluster.wait_until_indexed()
+    time.sleep(2)
+    append_lines(path, lines[10:])
+    cluster.wait_until_indexed()
+    # Longer than the minute of state that a crash may lose.
+    time.sleep(float(os.environ.get("IDLE_SECONDS", "70")))
+    assert count_window(cluster, *window) == ("complete", 1000, [])
+    cluster.stop_agent(signal.SIGTERM if is_control else signal.SIGKILL)
+    os.truncate(path, sum(len(line) + 1 for line in lines[:2000]))
+    return check_lost_window(cluster.start_agent(), window, 1000)
+
+
+run_check(check)
