@@ -44,8 +44,8 @@ CLOCK_LIBRARY = r"""
 #include <time.h>
 #include <sys/types.h>
 /* In nanoseconds, and `drift` in parts per million since the true time `origin`. As in the kernel, a step changes only
-   the wall
-   clock, and a drift or a pause of the machine (`common_offset`) changes the monotonic clocks too. */
+   the wall clock, and a drift or a pause of the machine (`common_offset`) changes the
+   monotonic clocks too. */
 static volatile struct { long wall_offset, origin, drift, common_offset, receive_delay; } *state;
 static int (*read_real_clock)(clockid_t, struct timespec *);
 static long (*make_real_syscall)(long, ...);
