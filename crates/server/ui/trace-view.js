@@ -134,6 +134,7 @@ function createTraceRow(trace) {
       "div",
       "row",
       createElement("span", "id muted", trace.trace_id),
+      error?.possible_first_error ? createElement("span", "possible", "first error undecided") : "",
       error ? createElement("span", "text level-error", `${error.service}: ${getPreview(error)}`) : "",
     ),
   );

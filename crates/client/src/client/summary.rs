@@ -29,7 +29,7 @@ impl TimelineNotes {
             };
             let event_count = trace.events.len();
             self.trace_count += 1;
-            (trace.events.iter()).for_each(|line| self.undecided_lines.add_line(line));
+            (trace.events.iter()).for_each(|line| self.undecided_lines.add_returned_line(line));
             self.certain_count += u64::from(trace.certainty == Certainty::Certain);
             let is_named = (trace.events.iter()).any(|line| line.get_trace_name().is_some());
             self.unknown_count += u64::from(!is_named && trace.trace_id.starts_with("unknown-"));

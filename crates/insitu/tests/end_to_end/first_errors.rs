@@ -2,7 +2,7 @@
 
 use crate::causes::run_command;
 use crate::support::{ALL_TIME, FLEET_START, share_machine, start_cluster};
-use insitu_testkit::answer::{NodeStatus, Status};
+use insitu_testkit::answer::Status;
 use insitu_testkit::time::{Micros, SECOND, format_time};
 use insitu_testkit::{Answer, Client, Query, Reference};
 use rand::prelude::*;
@@ -104,7 +104,7 @@ fn list_ambiguous_paths(summary: &Value) -> BTreeSet<&str> {
 }
 
 /// The values of `field` in the events that the timelines mark, and the groups of `--by first_error.FIELD`.
-/// Both results have a gap if, and only if, a timeline has several possible first errors.
+/// The groups have a gap if, and only if, a timeline has several possible first errors. The timelines have none.
 fn list_first_errors(client: &Client, field: &str, flags: &[&str]) -> [BTreeSet<String>; 2] {
     let arguments = [&["traces", "{level:error}"], flags].concat();
     let (traces, timeline_summary) =
@@ -121,13 +121,12 @@ fn list_first_errors(client: &Client, field: &str, flags: &[&str]) -> [BTreeSet<
         .iter()
         .flat_map(|it| it["events"].as_array().unwrap());
     let is_undecided = events.any(|event| event["possible_first_error"] == true);
-    for summary in [timeline_summary, summary] {
-        assert_eq!(
-            list_ambiguous_paths(&summary).is_empty(),
-            !is_undecided,
-            "{summary}"
-        );
-    }
+    assert!(list_ambiguous_paths(&timeline_summary).is_empty());
+    assert_eq!(
+        list_ambiguous_paths(&summary).is_empty(),
+        !is_undecided,
+        "{summary}"
+    );
     let get_group = |row: &Value| row["group"][&group].as_str().unwrap().to_owned();
     [
         traces.iter().map(find_marked).collect(),
@@ -417,18 +416,17 @@ fn cleanup_is_not_taken_for_a_recovery() {
             "{index}: {calls:?}"
         );
         let paths = Vec::from_iter(others.iter().map(|service| format!("{service}.log")));
-        for summary in [timeline_summary, group_summary] {
-            assert_eq!(
-                Vec::from_iter(list_ambiguous_paths(&summary)),
-                paths,
-                "{index}: {calls:?}"
-            );
-        }
+        assert!(list_ambiguous_paths(&timeline_summary).is_empty());
+        assert_eq!(
+            Vec::from_iter(list_ambiguous_paths(&group_summary)),
+            paths,
+            "{index}: {calls:?}"
+        );
     }
 }
 
 #[test]
-fn oracle_rejects_a_missing_or_unfounded_first_error_gap() {
+fn oracle_rejects_an_unfounded_first_error_gap() {
     const STEPS: [Step; 2] = [("info", "request received"), ("error", "timeout")];
     let _machine = share_machine();
     let directory = tempfile::tempdir().unwrap();
@@ -450,7 +448,6 @@ fn oracle_rejects_a_missing_or_unfounded_first_error_gap() {
     let cluster = start_cluster(directory.path());
     let run_query = |query: &Query| {
         let answer = cluster.client.run_query(query).unwrap();
-        assert_eq!(answer.get_uncovered_nodes(), ["payment"]);
         reference.check_claims(query, &answer).unwrap();
         answer
     };
@@ -460,16 +457,17 @@ fn oracle_rejects_a_missing_or_unfounded_first_error_gap() {
     };
 
     let mut query = Query::traces("{level:error}", ALL_TIME);
-    let mut answer = run_query(&query);
-    for node in &mut answer.summary.coverage.nodes {
-        node.gaps.retain(|gap| !gap.has_reason("ambiguous"));
-        (node.status, node.reason) = (NodeStatus::Complete, None);
-    }
-    (answer.summary.status, answer.exit_code) = (Status::Complete, 0);
-    assert_rejected(&query, &answer, "has no `ambiguous` gap");
+    let mut timeline_answer = run_query(&query);
+    assert_eq!(timeline_answer.exit_code, 0);
 
+    let timeline_query = query.clone();
     query.grouping.by = vec!["first_error.service".into()];
     let mut answer = run_query(&query.clone().with_limit(Some(0)));
+    assert_eq!(answer.get_uncovered_nodes(), ["payment"]);
+    timeline_answer.summary.coverage = answer.summary.coverage.clone();
+    (timeline_answer.summary.status, timeline_answer.exit_code) = (Status::Partial, 3);
+    assert_rejected(&timeline_query, &timeline_answer, "does not depend on");
+
     let gaps = (answer.summary.coverage.nodes.iter_mut()).flat_map(|node| &mut node.gaps);
     for gap in gaps.filter(|gap| gap.has_reason("ambiguous")) {
         (gap.from, gap.to) = (

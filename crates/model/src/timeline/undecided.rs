@@ -22,18 +22,24 @@ pub enum Doubt {
 pub struct UndecidedLines(BTreeMap<&'static str, BTreeMap<(String, String), Window>>);
 
 impl UndecidedLines {
-    /// `line` is stitched into its timeline.
-    pub fn add_line(&mut self, line: &Line) {
-        let placement = line.placement;
-        let is_other_origin = placement.may_be_first_error && !placement.is_first_error;
-        let doubts = [
-            placement.has_undecided_parent.then_some(Doubt::Parent),
-            is_other_origin.then_some(Doubt::Recovery),
-        ];
-        for doubt in doubts.into_iter().flatten() {
-            let file = (line.key.node.to_string(), line.content.get_path().into());
-            self.add_times(doubt, file, Window::at(line.key.time));
+    /// `line` is in a timeline of the result. That marks its possible first errors itself, so they are no gap.
+    pub fn add_returned_line(&mut self, line: &Line) {
+        if line.placement.has_undecided_parent {
+            self.add_doubt(Doubt::Parent, line);
         }
+    }
+
+    /// `line` is stitched into a timeline whose first error decides a row of the result.
+    pub fn add_line(&mut self, line: &Line) {
+        self.add_returned_line(line);
+        if line.placement.may_be_first_error && !line.placement.is_first_error {
+            self.add_doubt(Doubt::Recovery, line);
+        }
+    }
+
+    fn add_doubt(&mut self, doubt: Doubt, line: &Line) {
+        let file = (line.key.node.to_string(), line.content.get_path().into());
+        self.add_times(doubt, file, Window::at(line.key.time));
     }
 
     /// `file` has a node and a path.

@@ -1,4 +1,5 @@
-//! The gaps of undecided first errors, which excuse no missing event and no `possible` match.
+//! Undecided first errors: marks on a timeline, and gaps only with `--by first_error`. Those excuse no missing event and
+//! no `possible` match.
 
 use super::super::groups::{FIRST_ERROR_PREFIX, may_follow};
 use super::super::matches::group_traces;
@@ -111,17 +112,14 @@ impl Answer {
     }
 }
 
-/// `answer` without those gaps. A timeline with several possible first errors needs them, and each of them needs such
-/// a timeline with a possible recovery, or else passes [`check_grouped_first_error_gaps`].
+/// `answer` without those gaps, which only `--by first_error` may have: see [`check_grouped_first_error_gaps`]. Each
+/// further possible first error of a timeline needs a possible recovery.
 pub fn remove_first_error_gaps<'a>(query: &Query, answer: &'a Answer) -> Result<Cow<'a, Answer>> {
-    let is_in_gap =
-        |line: &Line, node: &str, gap: &TimeRange| line.node == node && gap.contains(line.time);
-    let candidates = list_other_first_errors(answer);
-    for (line, _) in &candidates {
+    for (line, may_be_recovered) in list_other_first_errors(answer) {
         require!(
-            list_first_error_gaps(answer).any(|(node, gap)| is_in_gap(line, node, gap)),
+            may_be_recovered,
             Coverage,
-            "the possible first error {line:?} has no `ambiguous` gap"
+            "no request may have recovered from the possible first error {line:?}"
         );
     }
     let mut decided = Cow::Borrowed(answer);
@@ -134,13 +132,9 @@ pub fn remove_first_error_gaps<'a>(query: &Query, answer: &'a Answer) -> Result<
                 node.node
             );
             require!(
-                is_grouped_by_first_error(query)
-                    || candidates
-                        .iter()
-                        .any(|(line, may_be_recovered)| *may_be_recovered
-                            && is_in_gap(line, &node.node, gap)),
+                is_grouped_by_first_error(query),
                 Coverage,
-                "no request may have recovered from an error in {gap:?} of {}",
+                "the result does not depend on the first errors in {gap:?} of {}",
                 node.node
             );
             let node = &mut decided.to_mut().summary.coverage.nodes[index];
