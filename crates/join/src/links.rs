@@ -109,7 +109,8 @@ pub enum LinkRequest {
     Parents { rank: Rank, children: Vec<u64> },
     /// The same for many children, as an [`crate::IdFilter`]. The reply may have the links of a few others.
     FilteredParents { rank: Rank, children: Box<[u8]> },
-    /// The links of these parents whose children have one of `child_ranks`.
+    /// The links of these parents whose children have one of `child_ranks`. If that is 0, the reply has only
+    /// [`LinkReply::found_parents`].
     Children {
         parents: Vec<Id>,
         child_ranks: RankMask,
@@ -180,7 +181,8 @@ impl LinkRequest {
             } => {
                 let ranks = parents.iter().fold(0, |ranks, id| ranks | 1 << id.rank);
                 let has_parent = presence.primary_ranks & ranks != 0;
-                has_parent && (presence.child_ranks | presence.primary_ranks) & child_ranks != 0
+                let has_child = (presence.child_ranks | presence.primary_ranks) & child_ranks != 0;
+                has_parent && (has_child || *child_ranks == 0)
             }
         }
     }

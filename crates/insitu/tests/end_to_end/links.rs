@@ -15,7 +15,7 @@ const R: &str = "c41b9d0e-77a2-4358-a1de-40ab93c7e215";
 const S: &str = "2d94b7e1-a60c-4835-971f-e4a8c03b5d72";
 
 /// The hidden flags of each way to link and join.
-const PLANS: [&[&str]; 4] = [
+pub const PLANS: [&[&str]; 4] = [
     &[],
     &["--plan-semi-join=sorted-set"],
     &["--plan-owner-count=3"],

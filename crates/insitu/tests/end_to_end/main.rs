@@ -29,6 +29,7 @@ mod known_issues;
 mod language;
 mod last_lines;
 mod late_nodes;
+mod link_reads;
 mod links;
 mod logrotate;
 mod memory;

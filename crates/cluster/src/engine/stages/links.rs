@@ -18,6 +18,7 @@ use crate::operators::list_keyless_ids::{KeylessIds, ListKeylessIds};
 use crate::operators::read_tuples::ReadTuples;
 use crate::operators::select_tuples::SelectTuples;
 use bytes::Bytes;
+use foldhash::HashSet;
 use insitu_join::links::{
     ChildSearch, LinkGraph, LinkReply, LinkRequest, ParentSearch, encode_links, list_own_ids,
 };
@@ -281,7 +282,6 @@ async fn find_source_links(
     let fingerprints = read_fingerprints(&borrow_batches(&batches), source_steps);
     let fingerprints = fingerprints.map_err(|_| GapReason::Version)?;
     // A batch does not keep the rank of a tuple. An ID of a wrong rank at most adds links that are not needed.
-    // A fingerprint names the same trace in every root rank, and may have parents in each.
     let fields = &pass.session.leaf.statement.fields.ids;
     let list_ids = |rank| {
         fingerprints
@@ -290,19 +290,27 @@ async fn find_source_links(
     };
     let ids = Vec::from_iter(
         (fields.list_ranks())
-            .filter(|&rank| ranks >> rank & 1 == 1 || fields.is_root(rank))
+            .filter(|&rank| ranks >> rank & 1 == 1)
             .flat_map(list_ids),
     );
+    // A fingerprint names the same trace in every root rank, and may have parents in each.
     let window = pass.session.leaf.get_timeline_window();
+    let own_ids = list_own_ids(fields, &fingerprints).filter(|id| ranks >> id.rank & 1 == 0);
+    let own_ids = remove_absent_short_ids(pass, own_ids.collect(), window).await?;
+    let ids = [ids, own_ids].concat();
     let mut graph = find_parents(pass, selections, ids.clone(), window).await?;
     // That also holds for the traces that those IDs lead to.
-    let parents = graph.list_links().map(|link| link.parent);
+    let parents = HashSet::from_iter(graph.list_links().map(|link| link.parent));
     let traces = Vec::from_iter(
-        parents
+        (parents.iter())
             .filter(|id| fields.is_root(id.rank))
             .map(|id| id.fingerprint),
     );
-    let own_ids = list_own_ids(fields, &traces).collect();
+    let requested_ids = HashSet::from_iter(ids.iter().chain(&parents));
+    let mut own_ids = Vec::from_iter(list_own_ids(fields, &traces));
+    own_ids.retain(|id| !requested_ids.contains(id));
+    own_ids.sort_unstable();
+    let own_ids = remove_absent_short_ids(pass, own_ids, window).await?;
     graph.add_links(
         find_parents(pass, selections, own_ids, window)
             .await?
@@ -330,6 +338,28 @@ async fn find_source_links(
         }
     }
     Ok(search.into_graph())
+}
+
+/// `ids` without the 64-bit IDs that no event in `window` has. The index decides that, whereas the parents of a
+/// 64-bit ID are read from the logs of all nodes.
+async fn remove_absent_short_ids(
+    pass: &mut Pass<'_>,
+    mut ids: Vec<Id>,
+    window: Window,
+) -> Result<Vec<Id>, GapReason> {
+    let fields = &pass.session.leaf.statement.fields.ids;
+    let short_rank = fields.find_rank(&IdField::ShortTrace);
+    let parents = Vec::from_iter(ids.extract_if(.., |id| Some(id.rank) == short_rank));
+    let linked_ranks = pass.manifest.get_id_presence().get_linked_ranks();
+    if (parents.first()).is_some_and(|id| linked_ranks >> id.rank & 1 == 1) {
+        let request = LinkRequest::Children {
+            parents,
+            child_ranks: 0,
+        };
+        let (reply, _) = gather_links::<false>(pass, request, window).await?;
+        ids.extend(reply.found_parents.into_iter().map(|found| found.0));
+    }
+    Ok(ids)
 }
 
 /// The links on all paths from `ids`, for the events in `window`.
