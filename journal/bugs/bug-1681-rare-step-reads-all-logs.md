@@ -7,6 +7,8 @@
   128-bit ID. The search for constants (`may_match_have_constant`) shares the function. The second lookup repeated the scan for the IDs of the first.
 - **Fix.** `remove_absent_short_ids` first asks the nodes that have 64-bit IDs which of the fingerprints occur as one, which their index
   decides. Only those, and the 64-bit IDs that a step or a link really has, need the scan, and it runs once.
+  With one unrelated 64-bit ID, the script then still read 5% of the logs: all events of the rare step's traces, on every node, to learn each trace's
+  low half. `ChildSearch` now takes it from the spelling that the request IDs' round returns, and asks only for the remaining traces.
 - **Rejected.** Dropping the rank unless some node has 64-bit IDs: one unrelated line restores the scan. Dropping it inside `find_parents`
   would also lose the real parents that lie in the margin. Choosing the other plan fails for a node with over 2 million IDs.
 - **Cost.** One more round in that plan, only on the nodes with 64-bit IDs. A rare step whose own lines have 64-bit IDs still scans once.

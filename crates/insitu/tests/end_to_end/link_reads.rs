@@ -10,6 +10,8 @@ use std::fmt::Write;
 
 const REQUEST_COUNT: u64 = 20_000;
 const FAILURE_COUNT: u64 = 20;
+/// The further lines of each failed request, which no count needs.
+const FAILURE_DETAIL_COUNT: u64 = 300;
 /// These requests share one request ID, which makes it a constant. None of them fails.
 const POLL_COUNT: u64 = 150;
 
@@ -27,7 +29,7 @@ struct IndexedFleet {
 }
 
 impl IndexedFleet {
-    /// `gateway` logs only request IDs, `checkout` logs them with trace IDs, and `payment` logs only trace IDs.
+    /// `gateway` logs only request IDs, `checkout` logs them with trace IDs, and `payment` and `stock` log only trace IDs.
     fn start(short_ids: ShortIds) -> IndexedFleet {
         let mut texts: BTreeMap<&str, String> = BTreeMap::new();
         let padding = "x".repeat(200);
@@ -37,7 +39,7 @@ impl IndexedFleet {
         };
         for index in 0..REQUEST_COUNT + POLL_COUNT {
             let low_half = format!("a3ce929d{index:08x}");
-            let trace = format!("trace_id=4bf92f3577b34da6{low_half}");
+            let long_trace = format!("trace_id=4bf92f3577b34da6{low_half}");
             let request_number = index.min(REQUEST_COUNT);
             let request = format!("request_id=c41b9d0e-77a2-4358-a1de-{request_number:012x}");
             let is_failed = index < REQUEST_COUNT && index % (REQUEST_COUNT / FAILURE_COUNT) == 0;
@@ -46,12 +48,19 @@ impl IndexedFleet {
                 false => ["INFO ordered", "INFO charged"],
             };
             add_line("gateway", index, format!("INFO served {request}"));
-            add_line("checkout", index, format!("{checkout} {trace} {request}"));
+            add_line(
+                "checkout",
+                index,
+                format!("{checkout} {long_trace} {request}"),
+            );
             let trace = match short_ids {
                 ShortIds::AllPaymentLines => format!("trace_id={low_half}"),
-                _ => trace,
+                _ => long_trace.clone(),
             };
             add_line("payment", index, format!("{payment} {trace}"));
+            for _ in 0..FAILURE_DETAIL_COUNT * u64::from(is_failed) {
+                add_line("stock", index, format!("INFO released {long_trace}"));
+            }
         }
         if short_ids == ShortIds::OneUnrelatedLine {
             add_line("cron", 0, "INFO tick trace_id=7fe3ca512f45389d".into());
@@ -74,7 +83,7 @@ impl IndexedFleet {
     #[track_caller]
     fn measure_read_share(&self, pattern: &str, flags: &[&str]) -> f64 {
         let query = Query::traces(pattern, ALL_TIME).with_arguments(flags);
-        let query = query.with_arguments(&["--timeout=10m"]);
+        let query = query.with_limit(Some(0)).with_arguments(&["--timeout=10m"]);
         let summary = self.cluster.client.run_query(&query).unwrap().summary;
         let outcome = (summary.status, summary.count.total);
         assert_eq!(
@@ -112,7 +121,7 @@ fn rare_step_with_64_bit_ids_scans_the_128_bit_ids_once() {
     let _machine = share_machine();
     let fleet = IndexedFleet::start(ShortIds::AllPaymentLines);
     let flags = ["--plan-semi-join=sorted-set"];
-    // `checkout` has 38% of the logs, and all 128-bit IDs.
+    // The lines with 128-bit IDs are 44% of the logs.
     let share = fleet.measure_read_share("{served} and {declined}", &flags);
-    assert!(share < 0.5, "{share}");
+    assert!(share < 0.6, "{share}");
 }

@@ -316,7 +316,8 @@ async fn find_source_links(
             .await?
             .list_links(),
     );
-    let mut search = ChildSearch::new(fields, ids, graph, pass.manifest.get_id_presence());
+    let seed = pass.session.inventory.fingerprint_seed;
+    let mut search = ChildSearch::new(fields, seed, ids, graph, pass.manifest.get_id_presence());
     let mut link_count = 0;
     while let Some(request) = search.take_request() {
         let (mut next_request, mut parent_count) = (Some(request), first_parent_count);
