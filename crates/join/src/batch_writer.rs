@@ -155,6 +155,16 @@ impl<'a> BatchWriter<'a> {
     pub fn finish(self) {
         let mut runs = std::mem::take(&mut self.deferred.lock().runs);
         runs.sort_unstable_by_key(|run| (run.stream, run.position));
+        // Runs at one position overlap, so a concatenation with one would reorder the tuples of another's traces.
+        let get_start = |run: &TupleRun| (run.stream, run.position);
+        for overlapping in runs.chunk_by_mut(|left, right| get_start(left) == get_start(right)) {
+            if overlapping.len() > 1 {
+                for run in overlapping.iter_mut().filter(|run| !run.tuples.is_empty()) {
+                    self.encode_range(run, 0..run.tuples.len());
+                    run.tuples = RunTuples::default();
+                }
+            }
+        }
         runs.dedup_by(|next, previous| {
             let is_adjacent = next.stream == previous.stream
                 && !next.tuples.is_empty()

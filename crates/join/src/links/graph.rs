@@ -10,8 +10,7 @@ use insitu_query::ids::{Id, IdFields, KEY_RANK, Rank};
 use insitu_query::time::Window;
 use std::ops::ControlFlow;
 
-/// A resolved run may have many tuples for one event. Runs are at least one position per byte apart, so this shift
-/// keeps them apart with up to 256 traces per byte of an event. Positions leave these bits free.
+/// Each tuple of a run leaves this many bits of positions for those that it is resolved to.
 const POSITION_SHIFT: u32 = 8;
 /// A resolved run ends after the event that takes it to this many tuples.
 const MAX_RESOLVED_TUPLES: usize = 1 << 16;
@@ -231,16 +230,17 @@ impl LinkGraph {
     }
 
     /// Gives each event of `run` one tuple for each of its traces, and passes them to `emit` in runs of a bounded
-    /// size. Resolve all runs of a node or none.
+    /// size. Several of those may have one position, and then have no trace in common. Resolve all runs of a node or none.
     pub fn resolve_run(
         &self,
         fields: &IdFields,
         run: &TupleRun,
         mut emit: impl FnMut(&TupleRun) -> ControlFlow<()>,
     ) -> ControlFlow<()> {
+        let get_position = |index: usize| (run.position + index as u64) << POSITION_SHIFT;
         let mut resolved = TupleRun {
             stream: run.stream,
-            position: run.position << POSITION_SHIFT,
+            position: get_position(0),
             tuples: Vec::with_capacity(run.tuples.len()).into(),
             groups: Vec::with_capacity(run.groups.len()),
         };
@@ -248,8 +248,8 @@ impl LinkGraph {
         let mut index = 0;
         for tuples in run.tuples.chunk_by(|_, next| next.origin.is_same_event) {
             if resolved.tuples.len() >= MAX_RESOLVED_TUPLES {
-                emit(&resolved)?;
-                resolved.position += resolved.tuples.len() as u64;
+                emit_before(&resolved, get_position(index), &mut emit)?;
+                resolved.position = get_position(index);
                 resolved.tuples.to_mut().clear();
                 resolved.groups.clear();
             }
@@ -271,6 +271,37 @@ impl LinkGraph {
             }
             index += tuples.len();
         }
-        emit(&resolved)
+        emit_before(&resolved, get_position(index), &mut emit)
     }
+}
+
+/// Emits the tuples of `run` with positions below `end`. Only those of one trace need an order, so a run that is too long
+/// for that is split by trace into several at its position. No trace has more tuples than the positions before `end`.
+fn emit_before(
+    run: &TupleRun,
+    end: u64,
+    emit: &mut impl FnMut(&TupleRun) -> ControlFlow<()>,
+) -> ControlFlow<()> {
+    let (tuples, max_length) = (&*run.tuples, (end - run.position) as usize);
+    if tuples.len() <= max_length {
+        return emit(run);
+    }
+    let get_trace = |&index: &usize| tuples[index].fingerprint;
+    let mut indexes = Vec::from_iter(0..tuples.len());
+    indexes.sort_by_key(get_trace);
+    let mut rest = &indexes[..];
+    while !rest.is_empty() {
+        let next_trace = rest.get(max_length).map(get_trace);
+        let is_before = |index: &usize| next_trace.is_none_or(|next| get_trace(index) < next);
+        let part;
+        (part, rest) = rest.split_at(rest.partition_point(is_before));
+        let groups = part.iter().map_while(|&index| run.groups.get(index));
+        emit(&TupleRun {
+            stream: run.stream,
+            position: run.position,
+            tuples: part.iter().map(|&index| tuples[index]).collect(),
+            groups: groups.cloned().collect(),
+        })?;
+    }
+    ControlFlow::Continue(())
 }

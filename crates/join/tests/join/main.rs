@@ -4,6 +4,7 @@ mod clock_offsets;
 mod encodings;
 mod exhaustive;
 mod large_traces;
+mod linked_order;
 mod presence;
 mod trace_facts;
 
