@@ -48,3 +48,20 @@ The logs are those of the bugs named, with gzip where they are ten times as larg
 
 **Left.** What is kept for each file, the indexer's builds, the first MiB or two of each query's buffers, and up to 24 MiB of frames in each owner's pull are outside the total.
 Those frames are the likely cause in the second row. That row, the last two, and 16 searches with much context exceed 256 MB.
+
+## Reserving is no longer optional
+
+Bugs 1484, 1486, 1488 and 1492 each took an agent past 690 MB with memory that nothing had reserved. An operator now states whether its output is bounded by its request or measured,
+and a measured one is reserved on its node and on the coordinator.
+
+| Option for compiled regexes | Result |
+| --- | --- |
+| A session reserves them for its lifetime | Rejected by reading. Two queries would each hold one node's memory and wait for the other's, as in bug 1683 |
+| Sessions share programs by their text | Rejected by reading. It helps only equal queries |
+| A lower limit on their size | Rejected: `\w{64}` works today |
+| Each store call reserves them, and they are compiled at their first use (chosen) | The script's agents peak at 191 MB, from 917. No query holds the memory while it waits for another node |
+
+That needs the size before the compilation. The estimate from the syntax tree is 0.6 to 3 times the smallest `size_limit` that the library accepts, and 1.09 times for `\w`.
+It also needs a seventeenth purpose, which I had meant to avoid: a store call waits for decoders, long frames and aggregates while it holds its regexes, and the holders of the other purposes make store calls.
+
+My first version of `--extract` collected all matches of a message, since the library's iterator borrows the program. `(?<c>.)` on a line of 16 MB would have taken 400 MB.

@@ -17,6 +17,9 @@ mod testbed;
 
 use clap::Parser;
 
+#[global_allocator]
+static ALLOCATOR: insitu::WatchedAllocator = insitu::WatchedAllocator;
+
 /// Benchmarks of insitu in which every answer is checked.
 #[derive(Parser)]
 #[command(name = "insitu-bench")]

@@ -15,9 +15,6 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread::Thread;
 use tikv_jemallocator::Jemalloc;
 
-#[global_allocator]
-static ALLOCATOR: WatchedAllocator = WatchedAllocator;
-
 /// Smaller blocks are not counted, so that they cost only a comparison. Whatever holds many of them has a large table too.
 const MIN_COUNTED_BYTES: usize = 32 << 10;
 const WAKEUP_INTERVAL_BYTES: usize = 4 << 20;
@@ -25,8 +22,8 @@ const WAKEUP_INTERVAL_BYTES: usize = 4 << 20;
 static COUNTED_BYTES: AtomicUsize = AtomicUsize::new(0);
 static WATCHING_THREAD: OnceLock<Thread> = OnceLock::new();
 
-/// jemalloc, which also wakes the thread of [`watch_allocations`].
-struct WatchedAllocator;
+/// jemalloc, which also wakes the thread that purges it. An agent needs it as the global allocator.
+pub struct WatchedAllocator;
 
 // SAFETY: each method passes its arguments on to jemalloc, and `count_allocation` neither allocates nor panics.
 unsafe impl GlobalAlloc for WatchedAllocator {

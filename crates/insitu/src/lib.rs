@@ -27,6 +27,7 @@ mod saved_cluster;
 
 use clap::{CommandFactory, Parser};
 
+pub use allocator::WatchedAllocator;
 pub use config::load_client;
 pub use exit_status::ExitStatus;
 pub use host::list_cores;

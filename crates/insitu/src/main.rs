@@ -1,5 +1,8 @@
 //! The `insitu` binary.
 
+#[global_allocator]
+static ALLOCATOR: insitu::WatchedAllocator = insitu::WatchedAllocator;
+
 fn main() -> std::process::ExitCode {
     insitu::run_command_line().into()
 }

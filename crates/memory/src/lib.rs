@@ -13,12 +13,14 @@
 
 #![warn(missing_docs)]
 
+mod aggregate_permit;
 mod budget;
 mod cache;
 mod pool;
 mod purpose;
 mod reservation;
 
+pub use aggregate_permit::{AggregateSize, LargeAggregatePermit};
 pub use budget::{Budget, Rank, ReserveError};
 pub use cache::Cache;
 pub use pool::{MemoryPool, MemoryUsage};

@@ -7,10 +7,12 @@ pub enum Purpose {
     Decoder,
     /// A read buffer for a frame of several MiB, and its parsed events.
     LongFrame,
-    /// The groups or templates that a scan's threads collect.
+    /// The groups, templates or samples that a scan's threads collect.
     ScanAggregate,
     /// A read of all ID pairs of a window.
     LinkScan,
+    /// A query's compiled regexes, while its store calls run. Those wait for the purposes above.
+    Regex,
     /// What a join decodes beyond its plan, once its input has arrived.
     JoinExcess,
     /// A partition that is encoded for one pull, and what a pass has beyond its plan.
@@ -63,11 +65,12 @@ impl Share {
 
 impl Purpose {
     /// In the order in which waiters get released memory: first those that others wait for.
-    pub const ALL: [Purpose; 16] = [
+    pub const ALL: [Purpose; 17] = [
         Purpose::Decoder,
         Purpose::LongFrame,
         Purpose::ScanAggregate,
         Purpose::LinkScan,
+        Purpose::Regex,
         Purpose::JoinExcess,
         Purpose::Partition,
         Purpose::AggregateReply,
@@ -88,6 +91,7 @@ impl Purpose {
             Purpose::LongFrame => (0, 60, Some(96)),
             Purpose::ScanAggregate => (0, 60, Some(96)),
             Purpose::LinkScan => (0, 30, Some(48)),
+            Purpose::Regex => (0, 60, None),
             Purpose::JoinExcess => (0, 50, None),
             Purpose::Partition => (0, 60, None),
             Purpose::AggregateReply => (0, 20, None),

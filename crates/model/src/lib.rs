@@ -21,6 +21,7 @@ pub mod links;
 pub mod ndjson;
 pub mod problems;
 pub mod record;
+mod record_size;
 pub mod request;
 pub mod run_tuples;
 pub mod sample;

@@ -153,6 +153,17 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
         page
     }
 
+    /// For each of `keys`, an upper bound of the memory of its line. 0 if it no longer exists.
+    fn measure_lines(&self, keys: &[LineKey]) -> Vec<u32> {
+        let measure_key = |key| {
+            self.read_lines(key, 0)
+                .iter()
+                .map(Line::measure_size)
+                .sum::<usize>()
+        };
+        keys.chunks(1).map(|key| measure_key(key) as u32).collect()
+    }
+
     /// Like [`Snapshot::read_line_page`] without neighbours, for `keys` of context lines, which need not match the search.
     fn read_context_page(&self, keys: &[LineKey], max_bytes: u64) -> LinePage {
         let mut page = self.read_line_page(keys, 0, max_bytes);

@@ -8,13 +8,16 @@ use insitu_model::links::QueryFields;
 use insitu_model::request::{Operation, Request};
 use insitu_query::Micros;
 use insitu_query::filter::{Filter, Test};
+use insitu_query::lazy_regex::{LazyRegex, MAX_REGEX_BYTES};
 use insitu_query::pattern::Pattern;
-use insitu_query::syntax::{SyntaxError, parse_filter, parse_pattern};
+use insitu_query::syntax::{MAX_REGEX_COUNT, SyntaxError, parse_filter, parse_pattern};
 use insitu_query::time::Window;
 use std::sync::Arc;
 
 /// A node reads all context lines of a match at once.
 const MAX_CONTEXT_LINES: u32 = 10_000;
+/// For the regexes of a query's filter or pattern and of all its options together.
+const MAX_TOTAL_REGEX_BYTES: usize = MAX_REGEX_COUNT * MAX_REGEX_BYTES;
 /// Up to this limit, a search's count round also finds all keys. Every node sends this many, so more are found in pages.
 pub const MAX_FIRST_KEYS: u64 = 1_000;
 
@@ -39,6 +42,8 @@ pub struct Statement {
     pub share_filter: Option<Filter>,
     /// From `--nodes`.
     pub node_filter: Option<Filter>,
+    /// From `--baseline`.
+    pub baseline_filter: Option<Filter>,
     /// The access groups that the user is limited to.
     pub groups: Option<Vec<String>>,
 }
@@ -98,7 +103,12 @@ impl Statement {
             }
             _ => Body::Plain,
         };
-        Ok(Statement {
+        let baseline = match &request.options.analysis {
+            Some(Analysis::Compare { baseline, .. }) => baseline.as_deref(),
+            _ => None,
+        };
+        let statement = Statement {
+            baseline_filter: baseline.map(parse_filter).transpose()?,
             body,
             fields: Arc::new(fields),
             facts,
@@ -111,7 +121,42 @@ impl Statement {
                 .as_deref()
                 .map(parse_filter)
                 .transpose()?,
-        })
+        };
+        match statement.measure_regexes() {
+            ..=MAX_TOTAL_REGEX_BYTES => Ok(statement),
+            size_bytes => Err(StatementError::Options(format!(
+                "the regexes of the query and its options compile to {} MiB, which exceeds the limit of {} MiB: \
+                 use an ASCII class such as [0-9A-Za-z_] for \\w",
+                size_bytes.div_ceil(1 << 20),
+                MAX_TOTAL_REGEX_BYTES >> 20
+            ))),
+        }
+    }
+
+    /// Those of all filters and of `--extract`, each once.
+    pub fn list_regexes(&self) -> Vec<&LazyRegex> {
+        let filters = self.list_filters().into_iter();
+        let filters = filters
+            .chain(&self.node_filter)
+            .chain(&self.baseline_filter);
+        let predicates = filters.flat_map(Filter::get_predicates);
+        let tested = predicates.filter_map(|predicate| match &predicate.test {
+            Test::Regex(regex) | Test::VerbatimRegex(regex) | Test::LoggedMessage(regex) => {
+                Some(regex)
+            }
+            _ => None,
+        });
+        let mut regexes = Vec::from_iter(tested.chain(self.fields.extracts.list_regexes()));
+        regexes.sort_unstable_by_key(|regex| regex.as_str().as_ptr());
+        regexes.dedup_by(|left, right| left.shares_program(right));
+        regexes
+    }
+
+    fn measure_regexes(&self) -> usize {
+        self.list_regexes()
+            .into_iter()
+            .map(LazyRegex::get_size_bytes)
+            .sum()
     }
 
     pub fn get_filter(&self) -> Option<&Filter> {

@@ -1,8 +1,8 @@
 //! Fields that a query takes from each event's message with the named groups of a regex.
 
 use crate::filter::{Filter, Predicate, Target, Test};
+use crate::lazy_regex::LazyRegex;
 use crate::syntax::{MAX_REGEX_COUNT, compile_regex};
-use regex::bytes::Regex;
 use std::sync::Arc;
 
 /// One named group of a regex.
@@ -12,7 +12,7 @@ pub struct ExtractedField {
     pub name: String,
     /// The logged field of the same name, whose values follow the extracted ones.
     pub logged: Target,
-    regex: Regex,
+    regex: LazyRegex,
     /// The same for the groups of one regex, and different for those of others.
     pub regex_id: u32,
 }
@@ -33,7 +33,7 @@ impl ExtractedField {
 
     /// Like [`Self::list_values`], each with the index of its match.
     pub fn list_matches<'a>(&self, message: &'a [u8]) -> impl Iterator<Item = (u32, &'a [u8])> {
-        let matches = (0..).zip(self.regex.captures_iter(message));
+        let matches = (0..).zip(self.regex.iterate_captures(message));
         matches.filter_map(|(index, captures)| Some((index, captures.name(&self.name)?.as_bytes())))
     }
 }
@@ -53,7 +53,7 @@ impl Extracts {
             let fail = |cause: &str| format!("--extract {text:?}: {cause}");
             let regex = compile_regex(text).map_err(|cause| fail(&cause))?;
             let previous_count = extracts.0.len();
-            for name in regex.capture_names().flatten() {
+            for name in regex.get_group_names() {
                 let logged = extracts.find_target(name);
                 match logged {
                     Target::Named(_) => {}
@@ -85,6 +85,11 @@ impl Extracts {
     /// The target of each extracted field, with its name.
     pub fn list_targets(&self) -> impl Iterator<Item = (&str, Target)> {
         (self.0.iter()).map(|field| (field.name.as_str(), Target::Extracted(field.clone())))
+    }
+
+    /// The regex of each field.
+    pub fn list_regexes(&self) -> impl Iterator<Item = &LazyRegex> {
+        self.0.iter().map(|field| &field.regex)
     }
 
     /// Like [`Target::from_name`], but also finds the extracted fields.

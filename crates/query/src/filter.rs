@@ -21,6 +21,7 @@ pub use range::{Compare, Subnet};
 pub use target::{CANONICAL_FIELDS, POD_LABELS_NAME, REQUEST_ID_NAME, SourceFields, Target};
 pub use text::{Equals, Phrase, RequiredWord, WordKind};
 
+use crate::lazy_regex::LazyRegex;
 use crate::names::is_within_name;
 use crate::number::describe_ambiguous_numbers;
 use insitu_formats::{Event, fingerprint_trace_id, normalize_trace_id};
@@ -51,11 +52,11 @@ pub enum Test {
     Equals(Equals),
     Compare(Compare),
     Subnet(Subnet),
-    Regex(regex::bytes::Regex),
+    Regex(LazyRegex),
     /// A regex on the event's bytes, with their escapes and color codes. Its target is [`Target::Raw`].
-    VerbatimRegex(regex::bytes::Regex),
+    VerbatimRegex(LazyRegex),
     /// A regex on the message with the Unicode spaces of its line. Its target is [`Target::Raw`].
-    LoggedMessage(regex::bytes::Regex),
+    LoggedMessage(LazyRegex),
     /// Any spelling of one ID. Its target is [`Target::TraceId`] or [`Target::RequestId`].
     SameTraceId(SameTraceId),
 }

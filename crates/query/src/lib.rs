@@ -9,6 +9,7 @@ pub mod duration;
 pub mod extract;
 pub mod filter;
 pub mod ids;
+pub mod lazy_regex;
 pub mod names;
 pub mod number;
 pub mod pattern;

@@ -11,6 +11,7 @@ mod value;
 mod wildcards;
 
 use crate::filter::Filter;
+pub use crate::lazy_regex::MAX_REGEX_BYTES;
 use crate::pattern::Pattern;
 use cursor::Cursor;
 pub(crate) use predicate::compile_regex;
@@ -21,8 +22,6 @@ pub const MAX_DEPTH: usize = 64;
 /// The largest count after `times`.
 pub const MAX_TIMES: usize = 100_000;
 pub const MAX_REGEX_COUNT: usize = 16;
-/// The largest size of one compiled regex.
-pub const MAX_REGEX_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{message} at byte {position}")]

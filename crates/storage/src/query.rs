@@ -110,6 +110,10 @@ impl Snapshot for NodeSnapshot {
         self.read_page(keys, context as usize, max_bytes, search.as_deref())
     }
 
+    fn measure_lines(&self, keys: &[LineKey]) -> Vec<u32> {
+        self.measure_keyed_lines(keys)
+    }
+
     fn read_context_page(&self, keys: &[LineKey], max_bytes: u64) -> LinePage {
         let mut page = self.read_page(keys, 0, max_bytes, None);
         page.lines

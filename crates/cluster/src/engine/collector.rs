@@ -349,6 +349,7 @@ impl Collector<'_> {
         }
         // A repeated pass awaits only scans that have finished before, and giving those up could go on for ever.
         self.started.elapsed() >= ROUND_TIMEOUT
+            && pass.publication.is_none()
             && !pass.context.is_due()
             && memory.is_blocking()
             && ((round.is_first && !memory.has_waited())

@@ -24,6 +24,7 @@ use insitu_model::request::Request;
 use insitu_protocol::runtime::{run_until, run_with};
 use insitu_protocol::timeouts::YOUNG_QUERY_AGE;
 use insitu_protocol::{BASE_LEVEL, NodeIndex, ToClient, Urgency};
+use insitu_query::lazy_regex::LazyRegex;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -50,6 +51,8 @@ pub(crate) async fn run_query(
         session.get_nodes(),
         session.start.parameters.started,
     );
+    // `--nodes` has been evaluated without a reservation.
+    (session.leaf.statement.list_regexes().into_iter()).for_each(LazyRegex::unload_program);
     let context = Context::new(session, &plan, output, contact, started, may_decline);
     // Its links are dropped after `calls`, so that they pass the end on.
     let mut keepalive;

@@ -6,10 +6,12 @@ use super::owner_placement::OwnerPlacement;
 use super::pass::Pass;
 use crate::fanout::Updates;
 use crate::leaf::{Operator, OwnerOutput, Senders};
+use crate::operators::evaluate_spans::EvaluatedPage;
 use crate::operators::probe::Probe;
 use crate::round_timing::RoundTimer;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use insitu_join::JoinResult;
 use insitu_model::coverage::GapReason;
 use insitu_protocol::timeouts::{MAX_POLL_PERIOD, PROBE_PERIOD, ROUND_TIMEOUT};
 use insitu_protocol::{BUNDLE_LEVEL, NodeIndex, Usage, Value, decode};
@@ -24,6 +26,28 @@ const MAX_UNREACHED_ROUNDS: u32 = 2;
 /// has not reached all senders.
 pub(super) struct ManifestChanged;
 
+/// What an owner returns.
+pub(super) trait OwnerResult: Value + Default {
+    /// Takes from `other` what merges, since each owner's may be megabytes.
+    fn absorb_result(&mut self, _other: &mut Self) {}
+}
+
+impl OwnerResult for () {}
+
+/// The pages behind one that has exceeded its limit are evaluated again, so they stay apart.
+impl OwnerResult for EvaluatedPage {}
+
+impl OwnerResult for JoinResult {
+    fn absorb_result(&mut self, other: &mut JoinResult) {
+        let merged = JoinResult {
+            aggregate: std::mem::take(&mut other.aggregate),
+            ungrouped: std::mem::take(&mut other.ungrouped),
+            ..JoinResult::default()
+        };
+        self.merge(merged, usize::MAX);
+    }
+}
+
 impl Pass<'_> {
     /// `arguments` are those of the operator that the owners pull with.
     pub fn build_senders(
@@ -37,7 +61,8 @@ impl Pass<'_> {
         }
     }
 
-    /// Runs each of `operators`, which pull from `senders`, on an owner. The results are in any order.
+    /// Runs each of `operators`, which pull from `senders`, on an owner. The results are in any order, and the first has what
+    /// [`OwnerResult::absorb_result`] merges.
     pub async fn gather_from_owners<T, O>(
         &mut self,
         operators: Vec<O>,
@@ -45,7 +70,7 @@ impl Pass<'_> {
         placement: &OwnerPlacement,
     ) -> Result<Vec<Result<T, GapReason>>, ManifestChanged>
     where
-        T: Value,
+        T: OwnerResult,
         O: Operator<Argument = (), Output = OwnerOutput<T>>,
     {
         let timer = RoundTimer::start(self.session, O::ROUND);
@@ -64,7 +89,7 @@ impl Pass<'_> {
         let mut replies = FuturesUnordered::from_iter(operators.iter().enumerate().map(call_owner));
         let context = self.context;
         let mut end = pin!(context.wait_until_overdue());
-        let mut results = Vec::new();
+        let mut results: Vec<Result<OwnerOutput<T>, GapReason>> = Vec::new();
         let mut last_probe = started;
         let mut is_unchanged = true;
         let mut unreached = Vec::new();
@@ -78,7 +103,18 @@ impl Pass<'_> {
                 biased;
                 Some((output, usage)) = replies.next() => {
                     self.calls.usage.add_usage(O::ROUND, usage);
-                    results.push(output.and_then(|output| self.accept_owner_output::<T, O>(output, &mut unreached)));
+                    let mut output = output.map(|output| self.accept_owner_output::<T, O>(output, &mut unreached));
+                    let first = results.iter_mut().flatten().find_map(|first| first.result.as_mut());
+                    if let (Some(first), Ok(OwnerOutput { result: Some(result), .. })) = (first, &mut output) {
+                        first.absorb_result(result);
+                    }
+                    results.push(output);
+                    let sizes = results.iter().flatten().map(|output| O::OUTPUT_SIZE.measure_output(output));
+                    // The others have no reply to merge with, and no ranking.
+                    let (max_bytes, total_bytes) = (sizes.clone().max().unwrap_or(0), sizes.sum::<usize>());
+                    if max_bytes > 0 && !self.reserve_aggregate(max_bytes, total_bytes - max_bytes) {
+                        return Err(ManifestChanged);
+                    }
                 }
                 () = &mut end => {
                     results.push(Err(GapReason::Deadline));
@@ -108,7 +144,11 @@ impl Pass<'_> {
             return Err(ManifestChanged);
         }
         match is_unchanged && self.manifest.has_tuple_gaps() == had_gaps {
-            true => Ok(results),
+            true => Ok(Vec::from_iter(
+                results
+                    .into_iter()
+                    .map(|output| output?.result.ok_or(GapReason::Failed)),
+            )),
             false => Err(ManifestChanged),
         }
     }
@@ -130,11 +170,12 @@ impl Pass<'_> {
         }
     }
 
-    fn accept_owner_output<T, O: Operator>(
+    /// Returns `output` with only its result.
+    fn accept_owner_output<T: Default, O: Operator>(
         &mut self,
         output: OwnerOutput<T>,
         unreached: &mut Vec<NodeIndex>,
-    ) -> Result<T, GapReason> {
+    ) -> OwnerOutput<T> {
         self.calls.usage.add_usage(O::ROUND, output.usage);
         for (node, reason) in output.lost {
             if reason == GapReason::Unreachable {
@@ -152,7 +193,10 @@ impl Pass<'_> {
         if output.has_constant {
             self.report_or_defer_constant();
         }
-        output.result.ok_or(GapReason::Failed)
+        OwnerOutput {
+            result: output.result,
+            ..OwnerOutput::default()
+        }
     }
 
     /// Starting again costs the whole shuffle, so even an early revision gives a silent sender a round's time.

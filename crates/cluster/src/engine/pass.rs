@@ -35,6 +35,8 @@ pub(super) const PROGRESS_PERIOD: Duration = Duration::from_millis(500);
 const MAX_NAMED_PENDING_NODES: usize = 5;
 /// Records leave in messages of at most this many, so that the client decodes one while the next is encoded.
 const RECORDS_PER_MESSAGE: usize = 500;
+/// A message also ends with the record that takes it past this size.
+const MESSAGE_BYTES: usize = 1 << 20;
 /// Besides a merged aggregate, a pass holds the next reply or the ranking of the groups.
 const COPIES_PER_AGGREGATE: usize = 3;
 
@@ -278,10 +280,14 @@ impl<'a> Pass<'a> {
     }
 
     /// Reserves memory for an aggregate of `aggregate_bytes`, and for `row_bytes`. Without it all nodes leave the pass,
-    /// whose stage must return before it emits a record. The executor then repeats the pass.
+    /// which then emits nothing, and the executor repeats it. A pass that has emitted a record goes on instead.
     pub fn reserve_aggregate(&mut self, aggregate_bytes: usize, row_bytes: usize) -> bool {
-        let is_reserved =
-            (self.aggregate_memory).try_grow(COPIES_PER_AGGREGATE * aggregate_bytes + row_bytes);
+        let byte_count = COPIES_PER_AGGREGATE * aggregate_bytes + row_bytes;
+        if self.publication.is_some() {
+            self.aggregate_memory.grow_if_possible(byte_count);
+            return !self.aggregate_memory.is_exhausted();
+        }
+        let is_reserved = self.aggregate_memory.try_grow(byte_count);
         if !is_reserved {
             for node in self.manifest.list_live_nodes() {
                 self.manifest.remove_node(node, GapReason::Budget);
@@ -372,14 +378,21 @@ impl<'a> Pass<'a> {
     pub async fn emit(&mut self, records: impl IntoIterator<Item = Record>) {
         let mut records = records.into_iter().peekable();
         while records.peek().is_some() {
-            let part = Vec::from_iter(records.by_ref().take(RECORDS_PER_MESSAGE));
+            let (mut part, mut byte_count) = (Vec::new(), 0);
+            while part.len() < RECORDS_PER_MESSAGE
+                && byte_count < MESSAGE_BYTES
+                && let Some(record) = records.next()
+            {
+                byte_count += record.measure_size();
+                part.push(record);
+            }
             self.emit_page(part).await;
         }
     }
 
     /// Like [`Pass::emit`], but the client gets all of `records` or none.
     pub async fn emit_page(&mut self, records: Vec<Record>) {
-        if records.is_empty() {
+        if records.is_empty() || self.aggregate_memory.is_exhausted() {
             return;
         }
         self.announce_losses().await;
@@ -402,6 +415,9 @@ impl<'a> Pass<'a> {
 
     /// Like [`Pass::emit`], for traces whose records the client builds from `frames`.
     pub async fn emit_timelines(&mut self, page: TimelinePage, frames: Vec<Frame>) {
+        if self.aggregate_memory.is_exhausted() {
+            return;
+        }
         self.announce_losses().await;
         self.summary.returned_count += page.max_count.min(page.winners.len() as u64);
         if !self.may_emit().await {

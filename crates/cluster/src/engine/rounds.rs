@@ -281,7 +281,7 @@ impl Pass<'_> {
             }
             return;
         }
-        if !self.reserve_aggregate(O::measure_output(&merger.reply.output), 0) {
+        if !self.reserve_aggregate(O::OUTPUT_SIZE.measure_output(&merger.reply.output), 0) {
             merger.reply = Reply::default();
             return;
         }

@@ -2,6 +2,7 @@
 
 use super::{Leaf, Operator, Reply};
 use crate::liveness::Contact;
+use crate::resources::aggregate_memory::AggregateMemory;
 use crate::session::Session;
 use insitu_memory::{Purpose, Reservation};
 use insitu_model::coverage::GapReason;
@@ -10,6 +11,9 @@ use insitu_protocol::{Block, CallMode, FeatureLevel, Frame, Value};
 use insitu_query::time::Window;
 use std::sync::Arc;
 use tokio::sync::mpsc::UnboundedSender;
+
+/// A reply is copied into its message.
+pub(super) const COPIES_PER_REPLY: usize = 2;
 
 /// What the node half of an operator works with.
 #[derive(Clone)]
@@ -50,9 +54,52 @@ impl NodeCall {
         operator: O,
         read: impl FnOnce(&O, &Leaf, Window) -> Result<Reply<O::Output>, GapReason> + Send + 'static,
     ) -> Result<Block, GapReason> {
+        const { assert!(!O::OUTPUT_SIZE.is_measured(), "use `read_measured`") };
+        self.session
+            .leaf
+            .call_store(self.build_store_job(operator, read))
+            .await
+    }
+
+    /// Like [`Self::read_store`], and reserves the reply until it has been sent. Without that memory it discards the reply,
+    /// waits, and runs `read` again.
+    pub async fn read_measured<O: Operator>(
+        &self,
+        operator: O,
+        read: impl FnOnce(&O, &Leaf, Window) -> Result<Reply<O::Output>, GapReason>
+        + Clone
+        + Send
+        + 'static,
+    ) -> Result<Block, GapReason> {
+        let budget = self.session.resources.get_budget(Purpose::AggregateReply);
+        let mut memory = AggregateMemory::new(&budget, self.session.get_rank());
+        loop {
+            let job = self.build_store_job(operator.clone(), read.clone());
+            let block = self.session.leaf.call_store(job).await?;
+            if !O::OUTPUT_SIZE.is_measured() {
+                return Ok(block);
+            }
+            let byte_count = COPIES_PER_REPLY * block.output.len();
+            if memory.try_grow(byte_count) {
+                self.hold_until_sent(memory.into_reservation(byte_count));
+                return Ok(block);
+            }
+            drop(block);
+            memory.wait_for_memory().await?;
+        }
+    }
+
+    fn build_store_job<O: Operator, Read>(
+        &self,
+        operator: O,
+        read: Read,
+    ) -> impl FnOnce(&Leaf) -> Result<Block, GapReason> + use<O, Read>
+    where
+        Read: FnOnce(&O, &Leaf, Window) -> Result<Reply<O::Output>, GapReason>,
+    {
         let mode = self.mode;
         let range = self.range;
-        let read_block = move |leaf: &Leaf| {
+        move |leaf: &Leaf| {
             let window = operator.get_window(leaf).intersect(range);
             leaf.wait_for_index(operator.get_read_window(leaf, range));
             let reply = read(&operator, leaf, range)?;
@@ -64,8 +111,7 @@ impl NodeCall {
                 leaf.report_deleted_logs(report);
             }
             Ok(block)
-        };
-        self.session.leaf.call_store(read_block).await
+        }
     }
 
     /// Adds `frame` to the reply, and lets it leave before the rest.

@@ -1,5 +1,6 @@
 //! Runs a query's first scan in slices, newest first. Hedges share it, and a preview returns what it has finished.
 
+use super::call::COPIES_PER_REPLY;
 use super::scan_state::{FirstRound, ScanState};
 use super::slicer::{IndexUse, Slicer, Slicing, lacks_index};
 use super::{Leaf, NodeCall, Operator, Reply, ReplyMerger};
@@ -24,8 +25,6 @@ const MAX_PERMIT_DURATION: Duration = Duration::from_millis(50);
 const LATE_USER_SHARE: u32 = 2;
 /// A smaller reply is kept for hedges without a reservation.
 const MIN_RESERVED_REPLY_BYTES: u64 = 32 << 10;
-/// A reply is copied into its message.
-const COPIES_PER_REPLY: usize = 2;
 
 /// Reads the events in a range.
 type Read<O> = fn(&O, &Leaf, Window) -> Result<Reply<<O as Operator>::Output>, GapReason>;
@@ -99,7 +98,7 @@ impl NodeCall {
         read: Read<O>,
     ) -> Result<Block, GapReason> {
         let first_round = match self.mode {
-            CallMode::Later => return self.read_store(operator, read).await,
+            CallMode::Later => return self.read_measured(operator, read).await,
             CallMode::First => self.session.leaf.first_round.get_or_init(|| {
                 let first_round = Arc::default();
                 self.start_scan(&first_round, operator.clone(), slicing, read, false);
@@ -267,7 +266,7 @@ impl<O: Operator> Scan<O> {
     /// Like [`Self::read_slice`]. Without memory for the result, it resets the scan to its start and returns `None`.
     fn read_reserved_slice(&mut self, leaf: &Leaf) -> Result<Option<Block>, GapReason> {
         let block = self.read_slice(leaf)?;
-        let mut output_bytes = O::measure_output(&self.merger.reply.output);
+        let mut output_bytes = O::OUTPUT_SIZE.measure_output(&self.merger.reply.output);
         if output_bytes == 0 {
             return Ok(Some(block));
         }

@@ -6,6 +6,7 @@
 //! | `first_round`, `slicer` | Scan newest first, and keep what is finished |
 //! | `selections`, `encoding`, `trace_lines` | The tuples of a pattern, their batches, and the lines of traces |
 //! | `links`, `link_memory` | What it keeps to link the tuples that lack the key, and the budget for that |
+//! | `regex_memory` | The budget for its compiled regexes |
 //! | `file_lists` | What a resumed query has lost of its first snapshot |
 //! | `deleted_logs` | The content that the node had listed and no longer has |
 //! | `deferred_check` | The comparison of changed files with the index, beside the rounds |
@@ -33,6 +34,7 @@ mod operator;
 mod partition_scan;
 mod path_filters;
 mod pull;
+mod regex_memory;
 mod reply;
 mod scan_state;
 mod selection;
@@ -46,7 +48,7 @@ pub(crate) use call::{NodeCall, Notification};
 pub(crate) use encoding::Presence;
 pub(crate) use link_state::MAX_COORDINATOR_IDS;
 pub(crate) use links::IdPartition;
-pub(crate) use operator::{Operator, ReplyMerger, encode_task};
+pub(crate) use operator::{Operator, OutputSize, ReplyMerger, encode_task};
 pub(crate) use partition_scan::PartitionScan;
 pub(crate) use pull::{OwnerOutput, Senders};
 pub(crate) use reply::Reply;
@@ -79,7 +81,7 @@ use insitu_query::time::Window;
 use parking_lot::Mutex;
 use partition_scan::PendingPass;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 /// The part of a session that store calls use. A hung call may keep it after the session has ended.
 pub(crate) struct Leaf {
@@ -119,6 +121,7 @@ pub(crate) struct Leaf {
     /// Of the aggregates so far.
     pub value_kinds: Mutex<ValueKinds>,
     pub partitions: tokio::sync::Mutex<PendingPass>,
+    regex_memory: tokio::sync::Mutex<Weak<regex_memory::RegexMemory>>,
 }
 
 /// The part of `window` in `range`. A store ends a window soon after the present if it has a start but no end, so the
@@ -181,6 +184,7 @@ impl Leaf {
             inline_shares: OnceLock::new(),
             value_kinds: Mutex::default(),
             partitions: tokio::sync::Mutex::default(),
+            regex_memory: tokio::sync::Mutex::default(),
         }
     }
 
@@ -189,6 +193,7 @@ impl Leaf {
         self: &Arc<Self>,
         job: impl FnOnce(&Leaf) -> Result<T, GapReason> + Send + 'static,
     ) -> Result<T, GapReason> {
+        let regex_memory = self.reserve_regex_memory().await?;
         let registration = self.resources.store_calls.register(self.work.clone())?;
         let rank = Rank {
             started: self.start.parameters.started,
@@ -203,7 +208,11 @@ impl Leaf {
         let timer = JobTimer::start();
         let run_job = move || {
             let _guards = (registration, permit);
-            timer.run_job(&leaf.job_times, || job(&leaf))
+            let result = timer.run_job(&leaf.job_times, || job(&leaf));
+            if let Some(memory) = regex_memory {
+                leaf.release_regex_memory(memory);
+            }
+            result
         };
         run_blocking(
             &*self.resources.runtime,

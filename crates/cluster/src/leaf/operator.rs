@@ -12,12 +12,36 @@ use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
 use std::sync::Arc;
 
+/// How the memory of an operator's output is accounted for.
+pub(crate) enum OutputSize<Output> {
+    /// It has a few values for each node, or the request limits its bytes. The stage sizes that request, and reserves for it.
+    Bounded,
+    /// Only the logs decide its size, which this function returns in bytes. Each node that holds the output reserves that.
+    /// See [`crate::resources::aggregate_memory`].
+    Measured(fn(&Output) -> usize),
+}
+
+impl<Output> OutputSize<Output> {
+    /// The bytes to reserve for `output`.
+    pub fn measure_output(&self, output: &Output) -> usize {
+        match self {
+            OutputSize::Bounded => 0,
+            OutputSize::Measured(measure) => measure(output),
+        }
+    }
+
+    pub const fn is_measured(&self) -> bool {
+        matches!(self, OutputSize::Measured(_))
+    }
+}
+
 /// The value is the part of a request that all targets share.
 pub(crate) trait Operator: Value + Clone + Send + Sync + 'static {
     /// Identifies the operator on the wire.
     const TAG: u32;
     /// Labels its usage in `--explain`.
     const ROUND: Round;
+    const OUTPUT_SIZE: OutputSize<Self::Output>;
     /// See [`Merger::is_worth_holding`].
     const IS_WORTH_HOLDING: bool = false;
     /// Its merge only moves frames and a few numbers for each node, so a relay runs on the network thread. On a busy core,
@@ -52,11 +76,6 @@ pub(crate) trait Operator: Value + Clone + Send + Sync + 'static {
 
     /// Adds the output of other nodes to `reply`, which already has their frames. The order must not matter.
     fn merge(&self, reply: &mut Reply<Self::Output>, other: Self::Output, nodes: &[Node]);
-
-    /// The memory of an `output` whose size the coordinator cannot plan, or else 0. See [`crate::resources::aggregate_memory`].
-    fn measure_output(_output: &Self::Output) -> usize {
-        0
-    }
 
     /// Lets a relay shrink a merged `reply` before it sends it.
     fn reduce(&self, _reply: &mut Reply<Self::Output>) {}

@@ -1,7 +1,7 @@
 //! Gives each node the links of the IDs that it has listed.
 
 use super::select_tuples::{NodeTuples, SelectTuples, select_tuples};
-use crate::leaf::{IdPartition, Leaf, NodeCall, Operator, Reply, SelectionKey};
+use crate::leaf::{IdPartition, Leaf, NodeCall, Operator, OutputSize, Reply, SelectionKey};
 use bytes::Bytes;
 use insitu_join::links::decode_links;
 use insitu_model::coverage::{GapReason, Round};
@@ -32,6 +32,7 @@ tag_struct!(AddLinks {
 impl Operator for AddLinks {
     const TAG: u32 = 36;
     const ROUND: Round = Round::Join;
+    const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Bounded;
     /// By [`insitu_join::links::encode_links`], for the node's IDs in the partition.
     const IS_PULLED: bool = true;
     type Argument = Bytes;

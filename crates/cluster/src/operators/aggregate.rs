@@ -1,7 +1,7 @@
 //! Groups the matching events of `insitu stats`.
 
 use super::count_lines::LineCounts;
-use crate::leaf::{Leaf, NodeCall, Operator, Reply, Slicing, narrow_window};
+use crate::leaf::{Leaf, NodeCall, Operator, OutputSize, Reply, Slicing, narrow_window};
 use insitu_model::aggregate::{Aggregate, AggregateSpec, SortOrder};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
@@ -37,6 +37,8 @@ tag_struct!(Groups {
 impl Operator for AggregateLines {
     const TAG: u32 = 4;
     const ROUND: Round = Round::Count;
+    const OUTPUT_SIZE: OutputSize<Self::Output> =
+        OutputSize::Measured(|output| output.aggregate.get_size_bytes());
     type Argument = ();
     type Output = Groups;
 
@@ -51,10 +53,6 @@ impl Operator for AggregateLines {
     fn merge(&self, reply: &mut Reply<Groups>, other: Groups, _: &[Node]) {
         reply.output.counts.merge(other.counts);
         reply.output.aggregate.merge(other.aggregate);
-    }
-
-    fn measure_output(output: &Groups) -> usize {
-        output.aggregate.get_size_bytes()
     }
 }
 

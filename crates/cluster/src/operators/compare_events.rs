@@ -1,7 +1,8 @@
 //! The rounds of `insitu compare FILTER`: count one side, and read the fields of a hash sample of it.
 
 use super::count_lines::LineCounts;
-use crate::leaf::{Leaf, NodeCall, Operator, Reply, Slicing, narrow_window};
+use crate::leaf::{Leaf, NodeCall, Operator, OutputSize, Reply, Slicing, narrow_window};
+use insitu_memory::{AggregateSize, LargeAggregatePermit};
 use insitu_model::aggregate::{Aggregate, AggregateSpec, GroupBy};
 use insitu_model::causes::Analysis;
 use insitu_model::causes::features::Features;
@@ -20,7 +21,10 @@ use std::cell::RefCell;
 use thread_local::ThreadLocal;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-const MAX_THREAD_FEATURE_BYTES: usize = 2 << 20;
+const MAX_THREAD_FEATURE_BYTES: usize = 512 << 10;
+const MAX_UNRESERVED_FEATURE_BYTES: usize = 1 << 20;
+/// With its tables' free slots and its encoding, a sample of this size fills [`AggregateSize::Large`].
+const MAX_LARGE_FEATURE_BYTES: usize = 12 << 20;
 
 /// One side of a comparison.
 #[derive(Clone)]
@@ -39,25 +43,20 @@ tag_enum!(Side {
 impl Side {
     /// Fails unless the signed request is a comparison. The baseline of a filter leaves its matches out.
     pub fn build_filter(&self, leaf: &Leaf) -> Result<Filter, GapReason> {
-        let Some(Analysis::Compare { baseline, .. }) = &leaf.request.options.analysis else {
+        let Some(Analysis::Compare { .. }) = &leaf.request.options.analysis else {
             return Err(GapReason::Unauthorized);
         };
         let query = leaf.statement.get_filter().cloned();
         let Side::Baseline { services } = self else {
             return query.ok_or(GapReason::Failed);
         };
-        let texts = match baseline {
-            Some(text) => vec![text.clone()],
-            None => Vec::from_iter(
-                services
-                    .iter()
-                    .map(|name| format!("service={}", quote_value(name))),
-            ),
+        let build_service_filter = |name: &String| {
+            parse_filter(&format!("service={}", quote_value(name))).map_err(|_| GapReason::Failed)
         };
-        let filters = texts
-            .iter()
-            .map(|text| parse_filter(text).map_err(|_| GapReason::Failed));
-        let mut filter = Filter::Or(filters.collect::<Result<_, _>>()?);
+        let mut filter = Filter::Or(match &leaf.statement.baseline_filter {
+            Some(filter) => vec![filter.clone()],
+            None => (services.iter().map(build_service_filter)).collect::<Result<_, _>>()?,
+        });
         leaf.statement.fields.extracts.bind_filter(&mut filter);
         let exclusion = query.map(|query| Filter::Not(Box::new(query)));
         Ok(Filter::And([filter].into_iter().chain(exclusion).collect()))
@@ -92,6 +91,8 @@ tag_struct!(CountedSide {
 impl Operator for CountSide {
     const TAG: u32 = 49;
     const ROUND: Round = Round::Count;
+    const OUTPUT_SIZE: OutputSize<Self::Output> =
+        OutputSize::Measured(|output| output.services.get_size_bytes());
     type Argument = ();
     type Output = CountedSide;
 
@@ -135,6 +136,7 @@ tag_struct!(SampleEvents {
 impl Operator for SampleEvents {
     const TAG: u32 = 50;
     const ROUND: Round = Round::Fetch;
+    const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Measured(Features::measure_size);
     const IS_WORTH_HOLDING: bool = true;
     type Argument = ();
     type Output = Features;
@@ -144,7 +146,7 @@ impl Operator for SampleEvents {
     }
 
     async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
-        call.read_store(self, sample_events).await
+        call.read_measured(self, sample_events).await
     }
 
     fn merge(&self, reply: &mut Reply<Features>, other: Features, _: &[Node]) {
@@ -165,40 +167,58 @@ fn sample_events(
             id.generation ^ u64::from(leaf.node),
         )
     };
-    let collector = FeatureCollector::new(&leaf.statement.fields.extracts);
-    leaf.get_snapshot().visit_sample(
-        (&filter, window),
-        &|id| hash_event(id) <= operator.max_hash,
-        &|parsed| collector.add_event(hash_event(parsed.id) as u32, parsed),
-    );
-    Ok(collector.finish().into())
+    let features = collect_features(leaf, |collector| {
+        leaf.get_snapshot().visit_sample(
+            (&filter, window),
+            &|id| hash_event(id) <= operator.max_hash && !collector.permit.is_refused(),
+            &|parsed| collector.add_event(hash_event(parsed.id) as u32, parsed),
+        )
+    });
+    Ok(features.into())
+}
+
+/// The features of the events that `read` adds to its collector. It runs again if it has had to wait for memory.
+pub(super) fn collect_features(leaf: &Leaf, read: impl Fn(&FeatureCollector<'_>)) -> Features {
+    let permit = LargeAggregatePermit::default();
+    permit.run_with_retry(&leaf.work, || {
+        let collector = FeatureCollector {
+            extracts: &leaf.statement.fields.extracts,
+            permit: &permit,
+            threads: ThreadLocal::new(),
+            total: Mutex::default(),
+        };
+        read(&collector);
+        collector.finish()
+    })
 }
 
 /// Takes events from several threads, which share no lock until one has [`MAX_THREAD_FEATURE_BYTES`].
 pub(super) struct FeatureCollector<'a> {
     extracts: &'a Extracts,
+    permit: &'a LargeAggregatePermit,
     threads: ThreadLocal<RefCell<Features>>,
     total: Mutex<Features>,
 }
 
-impl<'a> FeatureCollector<'a> {
-    pub fn new(extracts: &'a Extracts) -> FeatureCollector<'a> {
-        FeatureCollector {
-            extracts,
-            threads: ThreadLocal::new(),
-            total: Mutex::default(),
-        }
-    }
-
+impl FeatureCollector<'_> {
     pub fn add_event(&self, item: u32, parsed: &ParsedEvent<'_>) {
+        if self.permit.is_refused() {
+            return;
+        }
         let features = &mut *self.threads.get_or_default().borrow_mut();
         features.add_event(item, parsed, self.extracts);
         if features.size_bytes > MAX_THREAD_FEATURE_BYTES {
-            self.total.lock().merge(std::mem::take(features));
+            let total = &mut *self.total.lock();
+            total.merge(std::mem::take(features));
+            if total.size_bytes > MAX_LARGE_FEATURE_BYTES {
+                self.permit.try_acquire(AggregateSize::Huge);
+            } else if total.size_bytes > MAX_UNRESERVED_FEATURE_BYTES {
+                self.permit.try_acquire(AggregateSize::Large);
+            }
         }
     }
 
-    pub fn finish(self) -> Features {
+    fn finish(self) -> Features {
         let mut total = self.total.into_inner();
         (self.threads.into_iter()).for_each(|features| total.merge(features.into_inner()));
         total.remove_repeated_items();

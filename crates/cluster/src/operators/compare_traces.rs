@@ -1,7 +1,7 @@
 //! The rounds of `insitu compare PATTERN`: draw the baseline's IDs, and read the fields of a set of traces.
 
-use super::compare_events::{FeatureCollector, Side};
-use crate::leaf::{Leaf, NodeCall, Operator, Reply, TraceSet, narrow_window};
+use super::compare_events::{Side, collect_features};
+use crate::leaf::{Leaf, NodeCall, Operator, OutputSize, Reply, TraceSet, narrow_window};
 use foldhash::HashMap;
 use insitu_join::links::Member;
 use insitu_model::causes::features::Features;
@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use thread_local::ThreadLocal;
 
@@ -78,6 +79,7 @@ impl SampleIds {
 impl Operator for SampleIds {
     const TAG: u32 = 51;
     const ROUND: Round = Round::Fetch;
+    const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Bounded;
     type Argument = ();
     type Output = SampledIds;
 
@@ -157,6 +159,8 @@ tag_struct!(TraceFeatures {
 impl Operator for ReadTraceFeatures {
     const TAG: u32 = 52;
     const ROUND: Round = Round::Fetch;
+    const OUTPUT_SIZE: OutputSize<Self::Output> =
+        OutputSize::Measured(|output| output.features.measure_size());
     const IS_WORTH_HOLDING: bool = true;
     /// Those of the traces that the node may have events of.
     type Argument = Vec<Member>;
@@ -167,10 +171,11 @@ impl Operator for ReadTraceFeatures {
     }
 
     async fn run(self, call: NodeCall, members: Vec<Member>) -> Result<Block, GapReason> {
+        let members = Arc::new(members);
         let read = move |operator: &Self, leaf: &Leaf, range| {
             Ok(read_features(operator, &members, leaf, range).into())
         };
-        call.read_store(self, read).await
+        call.read_measured(self, read).await
     }
 
     fn merge(&self, reply: &mut Reply<TraceFeatures>, other: TraceFeatures, _: &[Node]) {
@@ -200,22 +205,22 @@ fn read_features(
     let traces = &operator.traces;
     let items: HashMap<u64, u32> = traces.list_fingerprints().into_iter().zip(0..).collect();
     let filters = leaf.statement.list_filters();
-    let collector = FeatureCollector::new(&leaf.statement.fields.extracts);
     let services = ThreadLocal::<RefCell<BTreeSet<String>>>::new();
-    leaf.visit_trace_events((traces, members), range, &|trace, parsed| {
-        let Some(&item) = items.get(&trace) else {
-            return;
-        };
-        collector.add_event(item, parsed);
-        if operator.side == TraceSide::Matches
-            && (filters.iter()).any(|filter| filter.matches(parsed.event, parsed.source))
-        {
-            let service = (parsed.event.service).unwrap_or(parsed.source.service.as_bytes());
-            let service = String::from_utf8_lossy(service).into_owned();
-            services.get_or_default().borrow_mut().insert(service);
-        }
+    let mut features = collect_features(leaf, |collector| {
+        leaf.visit_trace_events((traces, members), range, &|trace, parsed| {
+            let Some(&item) = items.get(&trace) else {
+                return;
+            };
+            collector.add_event(item, parsed);
+            if operator.side == TraceSide::Matches
+                && (filters.iter()).any(|filter| filter.matches(parsed.event, parsed.source))
+            {
+                let service = (parsed.event.service).unwrap_or(parsed.source.service.as_bytes());
+                let service = String::from_utf8_lossy(service).into_owned();
+                services.get_or_default().borrow_mut().insert(service);
+            }
+        })
     });
-    let mut features = collector.finish();
     match &operator.side {
         TraceSide::Matches => features.pool_unique_values(items.len()),
         TraceSide::Baseline { candidates } => {

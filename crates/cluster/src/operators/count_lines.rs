@@ -1,7 +1,7 @@
 //! The first round of a line search: counts the matches, and finds the newest keys of all targets together.
 
 use super::find_lines::{CompactKey, find_keys, sort_keys};
-use crate::leaf::{Leaf, NodeCall, Operator, Reply, Slicing};
+use crate::leaf::{Leaf, NodeCall, Operator, OutputSize, Reply, Slicing};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::LineKey;
 use insitu_model::request::Operation;
@@ -56,6 +56,7 @@ impl LineCounts {
 impl Operator for CountLines {
     const TAG: u32 = 5;
     const ROUND: Round = Round::Count;
+    const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Bounded;
     type Argument = ();
     type Output = CountedLines;
 

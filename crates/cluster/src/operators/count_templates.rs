@@ -1,7 +1,7 @@
 //! Groups the matching events of `insitu patterns` by template.
 
 use super::count_lines::LineCounts;
-use crate::leaf::{Leaf, NodeCall, Operator, Reply, Slicing, narrow_window};
+use crate::leaf::{Leaf, NodeCall, Operator, OutputSize, Reply, Slicing, narrow_window};
 use insitu_model::causes::templates::Templates;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
@@ -26,6 +26,8 @@ tag_struct!(CountedTemplates {
 impl Operator for CountTemplates {
     const TAG: u32 = 48;
     const ROUND: Round = Round::Count;
+    const OUTPUT_SIZE: OutputSize<Self::Output> =
+        OutputSize::Measured(|output| output.templates.measure_size());
     type Argument = ();
     type Output = CountedTemplates;
 
@@ -40,10 +42,6 @@ impl Operator for CountTemplates {
     fn merge(&self, reply: &mut Reply<CountedTemplates>, other: CountedTemplates, _: &[Node]) {
         reply.output.counts.merge(other.counts);
         reply.output.templates.merge(other.templates);
-    }
-
-    fn measure_output(output: &CountedTemplates) -> usize {
-        output.templates.measure_size()
     }
 }
 

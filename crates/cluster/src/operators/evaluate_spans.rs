@@ -2,7 +2,7 @@
 
 use super::join_partition::borrow_batches;
 use super::read_spans::ReadSpans;
-use crate::leaf::{NodeCall, Operator, OwnerOutput, Reply, Senders};
+use crate::leaf::{NodeCall, Operator, OutputSize, OwnerOutput, Reply, Senders};
 use crate::session::Session;
 use insitu_join::outlines::{OutlineRequest, OutlineResults, evaluate_outlines};
 use insitu_model::coverage::{GapReason, Round};
@@ -56,6 +56,7 @@ tag_struct!(EvaluatedPage {
 impl<const IS_AFTER_COUNT: bool> Operator for EvaluateSpans<IS_AFTER_COUNT> {
     const TAG: u32 = if IS_AFTER_COUNT { 63 } else { 62 };
     const ROUND: Round = ReadSpans::<IS_AFTER_COUNT>::ROUND;
+    const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Bounded;
     type Argument = ();
     type Output = OwnerOutput<EvaluatedPage>;
 

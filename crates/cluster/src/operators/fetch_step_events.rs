@@ -1,6 +1,6 @@
 //! Reads only what the evaluator needs of a trace that is too large to fetch whole.
 
-use crate::leaf::{Leaf, NodeCall, Operator, Reply, TraceSet};
+use crate::leaf::{Leaf, NodeCall, Operator, OutputSize, Reply, TraceSet};
 use insitu_join::TraceEvent;
 use insitu_join::links::Member;
 use insitu_model::coverage::{GapReason, Round};
@@ -83,6 +83,7 @@ impl FetchStepEvents {
 impl Operator for FetchStepEvents {
     const TAG: u32 = 14;
     const ROUND: Round = Round::Fetch;
+    const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Bounded;
     /// Those of the traces that the node may have events of.
     type Argument = Vec<Member>;
     type Output = Vec<TraceEvent>;

@@ -1,6 +1,6 @@
 //! Reads the lines of the traces that qualified. They travel in text frames, which only the client decodes.
 
-use crate::leaf::{Leaf, NodeCall, Operator, Reply, Slicing, TraceSet};
+use crate::leaf::{Leaf, NodeCall, Operator, OutputSize, Reply, Slicing, TraceSet};
 use insitu_join::links::Member;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
@@ -62,6 +62,7 @@ impl FetchedLines {
 impl Operator for FetchTraces {
     const TAG: u32 = 12;
     const ROUND: Round = Round::Fetch;
+    const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Bounded;
     const IS_MERGE_CHEAP: bool = true;
     /// Those of the traces that the node may have events of.
     type Argument = Vec<Member>;

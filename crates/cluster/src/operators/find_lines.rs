@@ -1,6 +1,6 @@
 //! Finds each target's next page of keys, for a search that needs more lines than its first round found.
 
-use crate::leaf::{Leaf, NodeCall, Operator, Reply, narrow_window};
+use crate::leaf::{Leaf, NodeCall, Operator, OutputSize, Reply, narrow_window};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::{EventId, LineKey, compare_results};
 use insitu_model::request::Operation;
@@ -80,6 +80,7 @@ pub(crate) fn sort_keys(keys: &mut [CompactKey], nodes: &[Node], is_reversed: bo
 impl Operator for FindLines {
     const TAG: u32 = 6;
     const ROUND: Round = Round::Fetch;
+    const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Bounded;
     type Argument = KeyPage;
     /// Each node's keys, in the order of the result.
     type Output = Vec<(NodeIndex, Vec<CompactKey>)>;

@@ -1,6 +1,6 @@
 //! Finds the links of given IDs. They travel in the frames of the reply.
 
-use crate::leaf::{Leaf, NodeCall, Operator, Reply};
+use crate::leaf::{Leaf, NodeCall, Operator, OutputSize, Reply};
 use insitu_join::links::{
     Link, LinkGraph, LinkReply, LinkRequest, answer_request, decode_links, encode_links,
 };
@@ -33,6 +33,7 @@ impl<const IS_FOR_FETCH: bool> Operator for FindLinks<IS_FOR_FETCH> {
     } else {
         Round::Join
     };
+    const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Bounded;
     const IS_PULLED: bool = !IS_FOR_FETCH;
     const IS_MERGE_CHEAP: bool = IS_FOR_FETCH;
     type Argument = ();

@@ -1,6 +1,6 @@
 //! Each node's row of `insitu status`.
 
-use crate::leaf::{NodeCall, Operator, Reply};
+use crate::leaf::{NodeCall, Operator, OutputSize, Reply};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::NodeHealth;
 use insitu_model::request::Operation;
@@ -14,6 +14,7 @@ tag_struct!(GetStatus {});
 impl Operator for GetStatus {
     const TAG: u32 = 2;
     const ROUND: Round = Round::Count;
+    const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Bounded;
     type Argument = ();
     type Output = Vec<(NodeIndex, NodeHealth)>;
 

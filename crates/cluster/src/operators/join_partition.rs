@@ -2,7 +2,7 @@
 
 use super::read_partition::{ReadPartition, is_presence_set};
 use super::read_suffixes::complete_prefix_sets;
-use crate::leaf::{NodeCall, Operator, OwnerOutput, Reply, Senders};
+use crate::leaf::{NodeCall, Operator, OutputSize, OwnerOutput, Reply, Senders};
 use crate::session::Session;
 use insitu_join::presence::expand_sets;
 use insitu_join::{JoinRequest, JoinResult, count_useful_threads, join_passes};
@@ -59,6 +59,8 @@ tag_struct!(Join {
 impl Operator for JoinPartition {
     const TAG: u32 = 11;
     const ROUND: Round = Round::Join;
+    const OUTPUT_SIZE: OutputSize<Self::Output> =
+        OutputSize::Measured(|output| output.result.as_ref().map_or(0, measure_result));
     type Argument = ();
     type Output = OwnerOutput<JoinResult>;
 
@@ -96,6 +98,11 @@ impl Operator for JoinPartition {
     fn merge(&self, reply: &mut Reply<Self::Output>, other: Self::Output, _: &[Node]) {
         reply.output = other;
     }
+}
+
+/// Without the winners, which [`Join::limit`] bounds.
+fn measure_result(result: &JoinResult) -> usize {
+    result.aggregate.get_size_bytes() + size_of_val(result.ungrouped.as_slice())
 }
 
 /// Replaces the presence sets among `frames` with batches. Also returns [`JoinResult::inexact_times`].

@@ -5,7 +5,9 @@ use super::add_links::AddLinks;
 use super::find_links::{FindLinks, decode_link_frames};
 use super::list_keyless_ids::{KeylessIds, ListKeylessIds};
 use super::read_link_partition::ReadLinkPartition;
-use crate::leaf::{IdPartition, NodeCall, Operator, OwnerOutput, Reply, SelectionKey, Senders};
+use crate::leaf::{
+    IdPartition, NodeCall, Operator, OutputSize, OwnerOutput, Reply, SelectionKey, Senders,
+};
 use bytes::Bytes;
 use insitu_join::links::{
     Link, LinkGraph, LinkReply, LinkRequest, ParentSearch, decode_ids, encode_links,
@@ -89,6 +91,7 @@ impl ListedIds {
 impl Operator for LinkPartition {
     const TAG: u32 = 37;
     const ROUND: Round = Round::Join;
+    const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Bounded;
     type Argument = ();
     type Output = OwnerOutput<()>;
 

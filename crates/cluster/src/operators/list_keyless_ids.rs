@@ -1,6 +1,8 @@
 //! Lists the IDs of the selected tuples that lack the key.
 
-use crate::leaf::{IdPartition, Leaf, NodeCall, Operator, Reply, Selection, SelectionKey};
+use crate::leaf::{
+    IdPartition, Leaf, NodeCall, Operator, OutputSize, Reply, Selection, SelectionKey,
+};
 use bytes::Bytes;
 use insitu_join::links::encode_ids;
 use insitu_model::coverage::{GapReason, Round};
@@ -63,6 +65,7 @@ impl ListKeylessIds {
 impl Operator for ListKeylessIds {
     const TAG: u32 = 32;
     const ROUND: Round = Round::Join;
+    const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Bounded;
     const IS_PULLED: bool = true;
     type Argument = SelectionKey;
     /// Only of the nodes that have such tuples.

@@ -1,6 +1,6 @@
 //! Lists the other queries that each node coordinates, or cancels one.
 
-use crate::leaf::{NodeCall, Operator, Reply};
+use crate::leaf::{NodeCall, Operator, OutputSize, Reply};
 use crate::session::Session;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::RunningQuery;
@@ -19,6 +19,7 @@ tag_struct!(ListQueries { 1: cancelled_id });
 impl Operator for ListQueries {
     const TAG: u32 = 3;
     const ROUND: Round = Round::Count;
+    const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Bounded;
     type Argument = ();
     type Output = Vec<RunningQuery>;
 

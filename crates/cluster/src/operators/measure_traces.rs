@@ -1,6 +1,6 @@
 //! Finds each trace's ID and size, for traces that do not fit one fetch or that tie in their match time.
 
-use crate::leaf::{Leaf, NodeCall, Operator, Reply, TraceSet};
+use crate::leaf::{Leaf, NodeCall, Operator, OutputSize, Reply, TraceSet};
 use insitu_join::links::Member;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
@@ -18,6 +18,7 @@ tag_struct!(MeasureTraces { 1: 0 });
 impl Operator for MeasureTraces {
     const TAG: u32 = 13;
     const ROUND: Round = Round::Fetch;
+    const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Bounded;
     /// Those of the traces that the node may have events of.
     type Argument = Vec<Member>;
     /// By fingerprint.

@@ -1,7 +1,7 @@
 //! Reads the lines that the coordinator chose by their keys.
 
 use super::find_lines::CompactKey;
-use crate::leaf::{Leaf, NodeCall, Operator, Reply};
+use crate::leaf::{Leaf, NodeCall, Operator, OutputSize, Reply};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::Line;
 use insitu_model::request::Operation;
@@ -31,16 +31,20 @@ pub(crate) struct LineKeys {
     pub keys: Vec<CompactKey>,
     /// The node stops before the key whose lines would exceed this, but reads at least one.
     pub max_bytes: u64,
+    /// The sizes of the lines are unknown. If they exceed `max_bytes`, the node reads none, and returns all keys with their sizes.
+    pub is_unmeasured: bool,
 }
 tag_struct!(LineKeys {
     1: keys,
-    2: max_bytes
+    2: max_bytes,
+    3: is_unmeasured
 });
 
 #[derive(Default)]
 pub(crate) struct Lines {
     pub lines: Vec<Line>,
     /// For each node that stopped early, the first key that it did not read with all its context.
+    /// Also see [`LineKeys::is_unmeasured`].
     pub unread_keys: Vec<CompactKey>,
 }
 tag_struct!(Lines {
@@ -51,6 +55,7 @@ tag_struct!(Lines {
 impl Operator for ReadLines {
     const TAG: u32 = 7;
     const ROUND: Round = Round::Fetch;
+    const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Bounded;
     type Argument = LineKeys;
     type Output = Lines;
 
@@ -83,6 +88,19 @@ impl Operator for ReadLines {
         let read_page = move |operator: &Self, leaf: &Leaf, _| {
             let keys = Vec::from_iter(argument.keys.iter().map(|key| key.expand(&inventory.nodes)));
             let snapshot = leaf.get_snapshot();
+            if argument.is_unmeasured
+                && let sizes = snapshot.measure_lines(&keys)
+                && sizes.iter().map(|&size| u64::from(size)).sum::<u64>() > argument.max_bytes
+            {
+                let sized_keys = argument.keys.iter().zip(sizes);
+                let unread_keys =
+                    sized_keys.map(|(key, text_bytes)| CompactKey { text_bytes, ..*key });
+                return Ok(Lines {
+                    lines: Vec::new(),
+                    unread_keys: unread_keys.collect(),
+                }
+                .into());
+            }
             let page = match operator.is_context {
                 true => snapshot.read_context_page(&keys, argument.max_bytes),
                 false => snapshot.read_line_page(&keys, operator.context, argument.max_bytes),
@@ -115,6 +133,7 @@ mod tests {
         let argument = LineKeys {
             keys: Vec::new(),
             max_bytes: 1,
+            is_unmeasured: false,
         };
         let is_allowed = |context| {
             ReadLines {

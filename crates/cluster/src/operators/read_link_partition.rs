@@ -1,6 +1,6 @@
 //! Sends an owner all of a node's links whose children are in its partition, in the frames of the reply.
 
-use crate::leaf::{IdPartition, Leaf, NodeCall, Operator, Reply};
+use crate::leaf::{IdPartition, Leaf, NodeCall, Operator, OutputSize, Reply};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_protocol::{Block, Frame, FrameKind, tag_struct};
@@ -25,6 +25,7 @@ tag_struct!(ReadLinkPartition {
 impl Operator for ReadLinkPartition {
     const TAG: u32 = 35;
     const ROUND: Round = Round::Join;
+    const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Bounded;
     const IS_PULLED: bool = true;
     type Argument = ();
     type Output = ();

@@ -1,7 +1,7 @@
 //! Reads what places the events of some traces in their timelines, without their text, for `--by first_error`.
 //! [`super::read_spans`] does that at a fraction of the cost, but needs feature level 3, and reads no part of a huge trace.
 
-use crate::leaf::{Leaf, NodeCall, Operator, Reply, TraceSet};
+use crate::leaf::{Leaf, NodeCall, Operator, OutputSize, Reply, TraceSet};
 use bytes::Bytes;
 use insitu_join::links::Member;
 use insitu_model::aggregate::pack_elements;
@@ -51,6 +51,7 @@ pub(crate) type Outlines = BTreeMap<u64, Vec<OutlineEvent>>;
 impl Operator for ReadOutlines {
     const TAG: u32 = 53;
     const ROUND: Round = Round::Fetch;
+    const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Bounded;
     /// Those of the traces that the node may have events of.
     type Argument = Vec<Member>;
     type Output = Outlines;

@@ -2,7 +2,8 @@
 
 use crate::fanout::RelayKind;
 use crate::leaf::{
-    ENCODED_TUPLE_BYTES, Leaf, NodeCall, Operator, PartitionScan, Presence, Reply, SelectionKey,
+    ENCODED_TUPLE_BYTES, Leaf, NodeCall, Operator, OutputSize, PartitionScan, Presence, Reply,
+    SelectionKey,
 };
 use crate::resources::reserved_bytes::reserve_bytes;
 use insitu_join::MAX_PARTITIONS;
@@ -86,6 +87,7 @@ impl Burst {
 impl Operator for ReadPartition {
     const TAG: u32 = 10;
     const ROUND: Round = Round::Join;
+    const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Bounded;
     const IS_PULLED: bool = true;
     type Argument = SelectedTuples;
     type Output = ();

@@ -1,6 +1,6 @@
 //! Reads the [outlines](insitu_join::outlines) of a page of traces.
 
-use crate::leaf::{Leaf, NodeCall, Operator, Reply, TraceSet};
+use crate::leaf::{Leaf, NodeCall, Operator, OutputSize, Reply, TraceSet};
 use foldhash::HashMap;
 use insitu_join::links::Member;
 use insitu_join::outlines::OutlineWriter;
@@ -35,6 +35,7 @@ impl<const IS_AFTER_COUNT: bool> Operator for ReadSpans<IS_AFTER_COUNT> {
     } else {
         Round::Join
     };
+    const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Bounded;
     const IS_PULLED: bool = true;
     /// Those of the traces that the node may have events of.
     type Argument = Vec<Member>;

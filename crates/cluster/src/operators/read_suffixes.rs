@@ -1,7 +1,7 @@
 //! The further rounds of an owner that has pulled [prefix sets](insitu_join::presence::prefixes).
 
 use super::read_partition::{ReadPartition, SelectedTuples, is_presence_set};
-use crate::leaf::{NodeCall, Operator, OwnerOutput, Reply, Senders};
+use crate::leaf::{NodeCall, Operator, OutputSize, OwnerOutput, Reply, Senders};
 use bytes::Bytes;
 use insitu_join::presence::prefixes::{PrefixBits, PrefixSets, read_suffixes};
 use insitu_model::coverage::{GapReason, Round};
@@ -20,6 +20,7 @@ tag_struct!(ReadSuffixes { 1: partition });
 impl Operator for ReadSuffixes {
     const TAG: u32 = 16;
     const ROUND: Round = Round::Join;
+    const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Bounded;
     const IS_PULLED: bool = true;
     /// With the request of [`read_suffixes`].
     type Argument = (SelectedTuples, Bytes);

@@ -1,6 +1,6 @@
 //! Sends selected tuples to the coordinator, in the frames of the reply.
 
-use crate::leaf::{Leaf, NodeCall, Operator, Reply, SelectionKey};
+use crate::leaf::{Leaf, NodeCall, Operator, OutputSize, Reply, SelectionKey};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_protocol::{Block, tag_struct};
@@ -17,6 +17,7 @@ tag_struct!(ReadTuples { 1: steps });
 impl Operator for ReadTuples {
     const TAG: u32 = 9;
     const ROUND: Round = Round::Join;
+    const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Bounded;
     const IS_MERGE_CHEAP: bool = true;
     type Argument = SelectionKey;
     type Output = ();

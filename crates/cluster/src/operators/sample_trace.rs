@@ -2,7 +2,7 @@
 
 use super::fetch_traces::FetchedLines;
 use super::measure_traces::measure_traces;
-use crate::leaf::{Leaf, NodeCall, Operator, Reply, TraceSet};
+use crate::leaf::{Leaf, NodeCall, Operator, OutputSize, Reply, TraceSet};
 use insitu_join::links::Member;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::Line;
@@ -39,6 +39,7 @@ struct Sample {
 impl Operator for SampleTrace {
     const TAG: u32 = 15;
     const ROUND: Round = Round::Fetch;
+    const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Bounded;
     /// Those of the traces that the node may have events of.
     type Argument = Vec<Member>;
     type Output = FetchedLines;

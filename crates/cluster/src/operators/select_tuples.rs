@@ -3,7 +3,7 @@
 use super::list_keyless_ids::{KeylessIds, ListKeylessIds};
 use crate::fanout::RelayKind;
 use crate::leaf::{
-    ENCODED_TUPLE_BYTES, IdPartition, Leaf, NodeCall, Operator, Reply, SelectionKey,
+    ENCODED_TUPLE_BYTES, IdPartition, Leaf, NodeCall, Operator, OutputSize, Reply, SelectionKey,
     SemiJoinFilter, Slicing,
 };
 use bytes::Bytes;
@@ -175,6 +175,7 @@ impl SelectTuples {
 impl Operator for SelectTuples {
     const TAG: u32 = 8;
     const ROUND: Round = Round::Join;
+    const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Bounded;
     const IS_MERGE_CHEAP: bool = true;
     type Argument = ();
     /// Only of the nodes that have tuples.

@@ -16,6 +16,8 @@ pub(crate) struct AggregateMemory {
     /// The amount that [`Self::try_grow`] has failed to reserve.
     refused_bytes: Option<u64>,
     has_waited: bool,
+    /// What the holder keeps besides the aggregate that it passes to [`Self::try_grow`].
+    pub kept_bytes: usize,
 }
 
 impl AggregateMemory {
@@ -30,12 +32,13 @@ impl AggregateMemory {
             reservation: budget.create_empty_reservation(),
             refused_bytes: None,
             has_waited: false,
+            kept_bytes: 0,
         }
     }
 
     /// Returns whether `byte_count` may be held. If not, the holder must free its data and call [`Self::wait_for_memory`].
     pub fn try_grow(&mut self, byte_count: usize) -> bool {
-        let amount = self.limit_amount((byte_count as u64).saturating_sub(FREE_AGGREGATE_BYTES));
+        let amount = self.compute_amount(byte_count);
         let previous_amount = self.reservation.get_amount();
         if amount > previous_amount && !self.is_exhausted() {
             let must_queue = (previous_amount..amount).contains(&(self.budget.get_capacity() / 4))
@@ -48,6 +51,19 @@ impl AggregateMemory {
             }
         }
         !self.is_exhausted()
+    }
+
+    /// Like [`Self::try_grow`] for a holder that cannot start again, and so keeps its data even without the memory.
+    pub fn grow_if_possible(&mut self, byte_count: usize) {
+        let amount = self
+            .compute_amount(byte_count)
+            .max(self.reservation.get_amount());
+        self.reservation.try_resize_borrowing(amount);
+    }
+
+    fn compute_amount(&self, byte_count: usize) -> u64 {
+        let byte_count = (self.kept_bytes + byte_count) as u64;
+        self.limit_amount(byte_count.saturating_sub(FREE_AGGREGATE_BYTES))
     }
 
     pub fn is_reserved(&self) -> bool {
@@ -83,7 +99,7 @@ impl AggregateMemory {
         let amount = self.limit_amount(factor * self.refused_bytes.unwrap_or(0));
         self.release_reservation();
         self.reservation = self.budget.reserve_in_order(self.rank, amount).await?;
-        self.refused_bytes = None;
+        (self.refused_bytes, self.kept_bytes) = (None, 0);
         Ok(())
     }
 

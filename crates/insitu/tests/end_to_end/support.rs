@@ -8,6 +8,9 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
+#[global_allocator]
+static ALLOCATOR: insitu::WatchedAllocator = insitu::WatchedAllocator;
+
 pub const BINARY: &str = env!("CARGO_BIN_EXE_insitu");
 pub const LONG_STALL_TIMEOUT: &str = "30s";
 /// From 2000 to 2100.

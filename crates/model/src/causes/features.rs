@@ -11,6 +11,7 @@ use insitu_query::extract::Extracts;
 use insitu_query::filter::CANONICAL_FIELDS;
 use insitu_query::names::normalize_name;
 use insitu_query::number::Number;
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -22,6 +23,8 @@ const MAX_TEXT_BYTES: usize = 200;
 /// The limit on [`Features::size_bytes`] for one node or subtree.
 const MAX_FEATURE_BYTES: usize = 48 << 20;
 const VALUE_OVERHEAD_BYTES: usize = 56;
+/// A field's entry, and the free slots of its smallest table.
+const FIELD_OVERHEAD_BYTES: usize = 256;
 
 /// Stands for the values that [`Features::pool_unique_values`] or [`Features::pool_other_values`] has removed.
 pub(super) const POOLED_VALUE: &str = "\0pooled";
@@ -83,7 +86,10 @@ impl Features {
         }
         let values = match self.fields.get_mut(name) {
             Some(values) => values,
-            None => self.fields.entry(name.into()).or_default(),
+            None => {
+                self.size_bytes += FIELD_OVERHEAD_BYTES + name.len();
+                self.fields.entry(name.into()).or_default()
+            }
         };
         let value = decode_text(value);
         match values.get_mut(&*value) {
@@ -128,7 +134,7 @@ impl Features {
         fields.sort_unstable_by_key(|(name, values)| (name != NODE_FIELD, values.len()));
         self.size_bytes = 0;
         for (name, values) in fields {
-            let size_bytes = self.size_bytes + measure_values(&values);
+            let size_bytes = self.size_bytes + measure_field((&name, &values));
             if size_bytes > MAX_FEATURE_BYTES * 3 / 4 {
                 self.is_capped = true;
                 break;
@@ -165,8 +171,10 @@ impl Features {
                 .or_insert_with_key(|key| vec![key.clone()]);
             names.push(name.as_bytes().to_vec());
         }
-        let mut merged = self.clone();
-        merge_spellings([&mut merged, &mut Features::default()]);
+        let mut merged = Cow::Borrowed(self);
+        if spellings.len() < self.fields.len() {
+            merge_spellings([merged.to_mut(), &mut Features::default()]);
+        }
         let values = merged.fields.iter().flat_map(|(name, values)| {
             let frequent = values.iter().filter(|(value, items)| {
                 items.len() >= MIN_ID_MATCHES && !is_in_ranges(name, value)
@@ -208,9 +216,17 @@ impl Features {
             if pooled_items.len() >= min_count {
                 values.retain(|value, items| !is_pooled(value, items));
                 (values.entry(POOLED_VALUE.into()).or_default()).extend(pooled_items);
+                values.shrink_to_fit();
             }
         }
-        self.size_bytes = self.fields.values().map(measure_values).sum();
+        self.size_bytes = self.fields.iter().map(measure_field).sum();
+    }
+
+    /// The memory in bytes. Unlike `size_bytes`, it has the tables' free slots, and a value of several nodes only once.
+    pub fn measure_size(&self) -> usize {
+        let free_slots = (self.fields.values()).map(|values| values.capacity() - values.len());
+        free_slots.sum::<usize>() * VALUE_OVERHEAD_BYTES
+            + self.fields.iter().map(measure_field).sum::<usize>()
     }
 
     /// The number of items in the sample.
@@ -242,11 +258,11 @@ pub(super) fn merge_spellings(samples: [&mut Features; 2]) {
     }
 }
 
-fn measure_values(values: &FieldValues) -> usize {
+fn measure_field((name, values): (&CompactString, &FieldValues)) -> usize {
     let measure_value = |(value, items): (&CompactString, &Vec<u32>)| {
         VALUE_OVERHEAD_BYTES + value.len() + size_of_val(items.as_slice())
     };
-    values.iter().map(measure_value).sum()
+    FIELD_OVERHEAD_BYTES + name.len() + values.iter().map(measure_value).sum::<usize>()
 }
 
 fn hash_value(name: &[u8], value: &str) -> u32 {

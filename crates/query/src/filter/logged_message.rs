@@ -2,8 +2,8 @@
 
 use super::line::test_line;
 use super::{Filter, Predicate, Target, Test};
+use crate::lazy_regex::LazyRegex;
 use insitu_formats::{Event, LineFormat};
-use regex::bytes::Regex;
 use regex_syntax::hir::{Class, Hir, HirKind};
 
 fn is_unicode_space(character: char) -> bool {
@@ -25,14 +25,14 @@ fn has_unicode_space(hir: &Hir) -> bool {
 
 impl Filter {
     /// The filter `message~regex`.
-    pub(crate) fn from_message_regex(regex: Regex) -> Filter {
+    pub(crate) fn from_message_regex(regex: LazyRegex) -> Filter {
         let build = |target, test| Filter::Predicate(Predicate { target, test });
         let on_message = build(Target::Message, Test::Regex(regex.clone()));
         let mut parser = regex_syntax::ParserBuilder::new().utf8(false).build();
         if !(parser.parse(regex.as_str())).is_ok_and(|hir| has_unicode_space(&hir)) {
             return on_message;
         }
-        let any_space = Regex::new(r"[\s--\p{ASCII}]").expect("the regex is valid");
+        let any_space = LazyRegex::parse(r"[\s--\p{ASCII}]", false).expect("the regex is valid");
         let on_logged_message = vec![
             build(Target::Raw, Test::Regex(any_space)),
             build(Target::Raw, Test::LoggedMessage(regex)),
@@ -42,7 +42,7 @@ impl Filter {
 }
 
 /// Whether `regex` matches the message of `event` with the spaces of its line.
-pub(super) fn test_logged_message(event: &Event<'_>, regex: &Regex) -> bool {
+pub(super) fn test_logged_message(event: &Event<'_>, regex: &LazyRegex) -> bool {
     !matches!(
         event.format,
         LineFormat::Json | LineFormat::Logfmt | LineFormat::Journal | LineFormat::Otlp

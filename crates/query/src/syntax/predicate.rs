@@ -1,13 +1,14 @@
 //! One predicate: a word or phrase, or a field with an operator and a value.
 
+use super::MAX_REGEX_COUNT;
 use super::cursor::{Cursor, Parsed, QUOTES, is_delimiter};
 use super::filter::parse_operand;
 use super::list::{is_at_list, parse_list, parse_membership};
 use super::range::{Operator, is_at_range, parse_bound, parse_range};
 use super::value::{build_filter, has_member_without_field, parse_value};
 use super::wildcards::widen_wildcards;
-use super::{MAX_REGEX_BYTES, MAX_REGEX_COUNT};
 use crate::filter::{Equals, Filter, Phrase, Target, Test};
+use crate::lazy_regex::LazyRegex;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Relation {
@@ -216,7 +217,7 @@ fn parse_regex(cursor: &mut Cursor<'_>, target: Target) -> Parsed<Filter> {
     })
 }
 
-fn read_regex(cursor: &mut Cursor<'_>) -> Parsed<regex::bytes::Regex> {
+fn read_regex(cursor: &mut Cursor<'_>) -> Parsed<LazyRegex> {
     if !cursor.get_rest().starts_with(QUOTES) {
         return Err(cursor.fail_expecting("a regex in double quotes"));
     }
@@ -233,19 +234,6 @@ fn read_regex(cursor: &mut Cursor<'_>) -> Parsed<regex::bytes::Regex> {
 }
 
 /// The error names the fault in `text`.
-pub(crate) fn compile_regex(text: &str) -> Result<regex::bytes::Regex, String> {
-    regex::bytes::RegexBuilder::new(&widen_wildcards(text))
-        .crlf(true)
-        .size_limit(MAX_REGEX_BYTES)
-        .build()
-        .map_err(|error| {
-            // The last line of the library's message has the cause, and the others repeat the regex.
-            let message = error.to_string();
-            let cause = message
-                .lines()
-                .last()
-                .unwrap_or_default()
-                .trim_start_matches("error: ");
-            format!("invalid regex: {cause}")
-        })
+pub(crate) fn compile_regex(text: &str) -> Result<LazyRegex, String> {
+    LazyRegex::parse(&widen_wildcards(text), true)
 }

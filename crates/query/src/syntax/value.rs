@@ -6,6 +6,7 @@ use super::filter::combine_operands;
 use super::range::parse_shorthand;
 use crate::Level;
 use crate::filter::{Equals, Filter, Phrase, Predicate, SameTraceId, Subnet, Target, Test};
+use crate::lazy_regex::LazyRegex;
 use crate::names::is_same_name;
 use bumpalo::Bump;
 use insitu_formats::unescape;
@@ -136,7 +137,7 @@ pub(super) fn parse_value(
 }
 
 /// The regex for `segments`, if they have an upper-case letter and `target` is one of [`CASE_SENSITIVE_NAMES`].
-fn build_case_sensitive_regex(target: &Target, segments: &[String]) -> Option<regex::bytes::Regex> {
+fn build_case_sensitive_regex(target: &Target, segments: &[String]) -> Option<LazyRegex> {
     let Target::Named(name) = target else {
         return None;
     };
@@ -149,7 +150,7 @@ fn build_case_sensitive_regex(target: &Target, segments: &[String]) -> Option<re
             .any(|text| text.contains(char::is_uppercase)))
     .then_some(())?;
     let escaped = Vec::from_iter(segments.iter().map(|text| regex::escape(text)));
-    regex::bytes::Regex::new(&format!("^{}$", escaped.join(".*"))).ok()
+    LazyRegex::parse(&format!("^{}$", escaped.join(".*")), false).ok()
 }
 
 /// Whether `text` has a JSON member whose name is in no field: one that is null or empty, or a part of OTLP's

@@ -3,7 +3,6 @@
 pub mod causes;
 pub mod field_counts;
 pub mod last_count;
-pub mod permit;
 pub mod rollups;
 pub mod value_counts;
 
@@ -11,10 +10,10 @@ use super::sinks::AggregateSink;
 use crate::query::aggregates::last_count::LastCount;
 use crate::query::node_snapshot::NodeSnapshot;
 use crate::query::select::selection::{Projection, Selection};
+use insitu_memory::LargeAggregatePermit;
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
 use insitu_query::filter::Filter;
 use insitu_query::time::Window;
-use permit::LargeAggregatePermit;
 use value_counts::ValueCounts;
 
 impl NodeSnapshot {

@@ -1,11 +1,11 @@
 //! What each kind of query does with its matches.
 
-use super::aggregates::permit::{AggregateSize, LargeAggregatePermit};
 use super::aggregates::value_counts::ValueCounts;
 use crate::pool::{Cost, TASK_COST};
 use crate::query::lines::last_search::FoundEvent;
 use crate::query::select::selection::{Batch, Demand, Projection, Sink, split_field_names};
 use crate::snapshot::log_file::LogFile;
+use insitu_memory::{AggregateSize, LargeAggregatePermit};
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
 use insitu_model::record::compare_results;
 use insitu_model::run_tuples::{RunTuples, SharedTuples};

@@ -100,6 +100,8 @@ fn build_row_coverage(pass: &Pass<'_>) -> Coverage {
 }
 
 pub(super) async fn emit_rows(pass: &mut Pass<'_>, aggregate: Aggregate, spec: &AggregateSpec) {
+    // A join is too costly to repeat for the memory of its rows.
+    (pass.aggregate_memory).grow_if_possible(aggregate.get_size_bytes());
     if aggregate.is_capped() {
         let count_error = aggregate.get_count_error();
         pass.truncate(format!(

@@ -31,6 +31,9 @@ pub(super) async fn compare_events(pass: &mut Pass<'_>, sample_size: u32) {
         })
         .await
         .output;
+    if pass.aggregate_memory.is_exhausted() {
+        return;
+    }
     accept_line_counts(pass, &counted.counts);
     pass.summary.first_seen = counted.services.get_first_time();
     if pass.summary.count.total == 0 || pass.get_remaining_count() == 0 {
@@ -47,13 +50,22 @@ pub(super) async fn compare_events(pass: &mut Pass<'_>, sample_size: u32) {
         .output;
     loop {
         let nodes = pass.manifest.list_live_nodes();
-        let matches = sample_events(pass, Side::Matches, &counted, sample_size).await;
+        let mut matches = sample_events(pass, Side::Matches, &counted, sample_size).await;
+        keep_matches(pass, &mut matches);
         let baseline = sample_events(pass, side.clone(), &counted_baseline, sample_size).await;
         // A node that only one sample has would itself be a difference.
         if nodes == pass.manifest.list_live_nodes() {
             return emit_differences(pass, matches, baseline).await;
         }
     }
+}
+
+/// Accounts for `matches` while the baseline is read. A large sample first loses the values that cannot be a row.
+fn keep_matches(pass: &mut Pass<'_>, matches: &mut Features) {
+    if pass.aggregate_memory.is_reserved() {
+        matches.pool_unique_values(matches.count_items());
+    }
+    pass.aggregate_memory.kept_bytes = matches.measure_size();
 }
 
 async fn sample_events(
@@ -90,13 +102,14 @@ pub(super) async fn compare_traces(pass: &mut Pass<'_>, sample_size: u32) {
     let sampled = Vec::from_iter(matching.iter().copied().take(sample_size));
     loop {
         let nodes = pass.manifest.list_live_nodes();
-        let matches = read_features(
+        let mut matches = read_features(
             pass,
             &sampled,
             &joined.selections.links.graph,
             TraceSide::Matches,
         )
         .await;
+        keep_matches(pass, &mut matches.features);
         let operator = SampleIds {
             baseline: Side::Baseline {
                 services: matches.services.into_iter().collect(),
@@ -158,6 +171,9 @@ async fn read_features(
 }
 
 async fn emit_differences(pass: &mut Pass<'_>, matches: Features, baseline: Features) {
+    if pass.aggregate_memory.is_exhausted() {
+        return;
+    }
     if matches.is_capped || baseline.is_capped {
         pass.truncate("the sample has too many values, so the fields with the most are left out; lower --sample");
     }

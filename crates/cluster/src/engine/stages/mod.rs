@@ -20,6 +20,7 @@ mod resumption;
 mod selections;
 mod span_matches;
 mod span_pages;
+mod template_examples;
 mod templates;
 mod timelines;
 mod top_groups;

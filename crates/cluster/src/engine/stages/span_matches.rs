@@ -84,7 +84,8 @@ async fn list_all_candidates(
     let resources = &pass.session.resources;
     let max_count = resources.config.limits.borrow().max_span_traces;
     let count = max_count.min(page.result.match_counts.iter().sum());
-    if count > MAX_UNRESERVED_CANDIDATES {
+    // A repeated comparison holds memory of this purpose already, and would wait for itself.
+    if count > MAX_UNRESERVED_CANDIDATES && !pass.aggregate_memory.is_reserved() {
         let budget = resources.get_budget(Purpose::Merge);
         let byte_count = count * size_of::<Winner>() as u64;
         let reserve = budget.reserve_at_most(pass.session.get_rank(), byte_count);

@@ -1,19 +1,14 @@
 //! `insitu patterns`: counts the templates, and reads an example of each listed one.
 
-use super::line_pages::read_all_lines;
 use super::lines::accept_line_counts;
+use super::template_examples::emit_with_examples;
 use crate::engine::pass::Pass;
 use crate::operators::count_templates::CountTemplates;
-use crate::operators::find_lines::CompactKey;
-use crate::resources::find_node;
 use insitu_model::causes::templates::{TemplateRow, TemplateStats};
 use insitu_model::coverage::{Coverage, GapReason, NodeCoverage};
-use insitu_model::record::{Line, LineKey, Record};
 use insitu_protocol::runtime::{JobKind, run_blocking};
 use insitu_query::Micros;
 use insitu_query::time::Window;
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
 const ROWS_PER_PAGE: usize = 500;
 /// After an eviction, a template is listed as new if it has this many times more events than it can have lost.
@@ -99,21 +94,19 @@ pub(super) async fn list_templates(
 
     ranked.truncate(usize::try_from(pass.get_remaining_count()).unwrap_or(usize::MAX));
     for page in ranked.chunks(ROWS_PER_PAGE) {
-        let mut examples = read_examples(pass, page).await;
-        let build_row = |(template, stats): &(String, TemplateStats)| {
-            Record::Template(Box::new(TemplateRow {
-                template: template.clone(),
-                count: stats.count,
-                first_seen: stats.first_seen,
-                last_seen: stats.newest.time,
-                level: stats.level,
-                services: stats.services.clone(),
-                series: stats.histogram.build_series(extent, exponent),
-                example: examples.remove(&stats.newest),
-                is_possibly_old: are_all_possibly_old || lacks_evidence(stats),
-            }))
+        let build_row = |(template, stats): &(String, TemplateStats)| TemplateRow {
+            template: template.clone(),
+            count: stats.count,
+            first_seen: stats.first_seen,
+            last_seen: stats.newest.time,
+            level: stats.level,
+            services: stats.services.clone(),
+            series: stats.histogram.build_series(extent, exponent),
+            example: None,
+            is_possibly_old: are_all_possibly_old || lacks_evidence(stats),
         };
-        pass.emit(Vec::from_iter(page.iter().map(build_row))).await;
+        let rows = page.iter().map(|entry| (build_row(entry), &entry.1.newest));
+        emit_with_examples(pass, rows.collect()).await;
     }
 }
 
@@ -134,20 +127,4 @@ fn find_deleted_stream(coverage: &Coverage, before: Window) -> Option<&NodeCover
         (node.deleted.iter())
             .any(|content| content.window.overlaps(before) && !is_remaining(&content.path))
     })
-}
-
-async fn read_examples(
-    pass: &mut Pass<'_>,
-    page: &[(String, TemplateStats)],
-) -> BTreeMap<LineKey, Line> {
-    let mut keys = Vec::from_iter(page.iter().map(|(_, stats)| &stats.newest));
-    keys.sort_unstable_by_key(|&key| Reverse(key));
-    let keys = keys.into_iter().filter_map(|key| {
-        let node = find_node(&pass.session.inventory, &key.node)?;
-        Some(CompactKey::new(node, key, 0))
-    });
-    let lines = read_all_lines(pass, keys.collect(), false).await;
-    (lines.into_iter())
-        .map(|line| (line.key.clone(), line))
-        .collect()
 }

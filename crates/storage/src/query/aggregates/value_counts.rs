@@ -1,11 +1,11 @@
 //! Counts the values of one field for its most frequent ones. It keeps numbers and addresses as integers, and creates
 //! groups only for the values that may be among the first.
 
-use super::permit::AggregateSize;
 use crate::pool::{Cost, Pool};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use insitu_index::decimal::{Decimal, DecimalText};
+use insitu_memory::AggregateSize;
 use insitu_model::aggregate::{
     Aggregate, AggregateSpec, GroupBy, MAX_GROUP_VALUE_BYTES, SortOrder, is_packed,
 };

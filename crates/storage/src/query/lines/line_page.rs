@@ -16,6 +16,20 @@ fn measure_line(locator: &Locator) -> u64 {
 }
 
 impl NodeSnapshot {
+    pub fn measure_keyed_lines(&self, keys: &[LineKey]) -> Vec<u32> {
+        let find_position = self.index_positions(keys);
+        let positions = keys.iter().map(find_position);
+        let mut finder = LocatorFinder::new(self);
+        let sizes = measure_positions(positions, |_, position| {
+            measure_neighbours(&mut finder, position, 0)
+        });
+        Vec::from_iter(
+            sizes
+                .into_iter()
+                .map(|size| u32::try_from(size).unwrap_or(u32::MAX)),
+        )
+    }
+
     pub fn read_page(
         &self,
         keys: &[LineKey],
@@ -26,20 +40,16 @@ impl NodeSnapshot {
         let find_position = self.index_positions(keys);
         let mut finder = LocatorFinder::new(self);
         let measure_batch = |keys: &[LineKey]| {
-            // In the order of time, keys alternate between more files than `finder` stores units of.
-            let mut positions = Vec::from_iter(keys.iter().map(&find_position).zip(0..keys.len()));
-            positions.sort_unstable();
-            let mut sizes = vec![0; keys.len()];
-            for (position, index) in positions {
-                sizes[index] = match search
+            measure_positions(
+                keys.iter().map(&find_position),
+                |index, position| match search
                     .filter(|_| context == 0)
                     .and_then(|search| search.find_locator(keys[index].id))
                 {
                     Some(locator) => measure_line(locator),
                     None => measure_neighbours(&mut finder, position, context),
-                };
-            }
-            sizes
+                },
+            )
         };
         // No more keys fit if each has all its context.
         let batch_length = (max_bytes / LINE_OVERHEAD_BYTES) as usize / (2 * context + 1) + 1;
@@ -60,6 +70,21 @@ impl NodeSnapshot {
             key_count: usize::from(reduced == context),
         }
     }
+}
+
+/// The result of `measure` for each of `positions` and its index.
+fn measure_positions(
+    positions: impl Iterator<Item = Option<Position>>,
+    mut measure: impl FnMut(usize, Option<Position>) -> u64,
+) -> Vec<u64> {
+    // In the order of time, keys alternate between more files than a finder stores units of.
+    let mut positions = Vec::from_iter(positions.zip(0..));
+    positions.sort_unstable();
+    let mut sizes = vec![0; positions.len()];
+    for (position, index) in positions {
+        sizes[index] = measure(index, position);
+    }
+    sizes
 }
 
 /// Halves `context` until the neighbours of `position` fit `max_bytes`.

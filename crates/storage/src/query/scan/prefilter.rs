@@ -1,6 +1,7 @@
 //! Searches raw log bytes for what a predicate requires, so that most events need no parse.
 
 use insitu_query::filter::Alternatives;
+use insitu_query::lazy_regex::LazyRegex;
 use regex::bytes::{Regex, RegexBuilder};
 use regex_syntax::hir::{Capture, Class, Hir, HirKind, Repetition};
 use std::ops::Range;
@@ -49,7 +50,7 @@ impl Prefilter {
 
     /// Matches in any bytes that contain a value in which `regex` matches. With `has_escapes`, the value may have
     /// [`SIMPLE_ESCAPES`].
-    pub fn from_regex(regex: &Regex, has_escapes: bool) -> Option<Prefilter> {
+    pub fn from_regex(regex: &LazyRegex, has_escapes: bool) -> Option<Prefilter> {
         let hir = regex_syntax::ParserBuilder::new()
             .utf8(false)
             .build()
@@ -60,7 +61,7 @@ impl Prefilter {
         }
         let widened = widen_regex(hir.clone(), has_escapes);
         if widened == hir {
-            return Some(Prefilter::Regex(regex.clone()));
+            return Some(Prefilter::Regex(regex.clone_program()));
         }
         Regex::new(&widened.to_string()).ok().map(Prefilter::Regex)
     }
@@ -179,7 +180,8 @@ mod tests {
 
     #[test]
     fn a_regex_prefilter_ignores_assertions() {
-        let create = |pattern| Prefilter::from_regex(&Regex::new(pattern).unwrap(), false);
+        let create =
+            |pattern| Prefilter::from_regex(&LazyRegex::parse(pattern, false).unwrap(), false);
         assert_eq!(
             create(r"^t-(8|9)\d\b$").unwrap().find(b"{xt-81x}", 0),
             Some(2..6)

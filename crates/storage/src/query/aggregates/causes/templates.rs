@@ -4,7 +4,6 @@
 use super::build_parsed_event;
 use super::template_plan::TemplatePlan;
 use super::template_rollups::RollupCounter;
-use crate::query::aggregates::permit::{AggregateSize, LargeAggregatePermit};
 use crate::query::node_snapshot::NodeSnapshot;
 use crate::query::select::block_rows::{BlockRows, RowMatch};
 use crate::query::select::selection::{Batch, Demand, Projection, Selection, Sink};
@@ -13,6 +12,7 @@ use foldhash::{HashMap, HashSet};
 use insitu_index::SegmentUse;
 use insitu_index::dictionary::{Dictionary, FieldKey, Kind, PLACEHOLDER, Shape};
 use insitu_index::events::LocatedEvent;
+use insitu_memory::{AggregateSize, LargeAggregatePermit};
 use insitu_model::causes::masking::{
     write_message_template, write_template, write_template_of_masked,
 };

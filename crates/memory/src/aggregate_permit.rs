@@ -1,14 +1,15 @@
-//! Reserves the memory of a scan that computes a large aggregate, or many templates. Queries share the threads in slices,
+//! Reserves the memory of a scan that computes a large aggregate, many templates or a large sample. Queries share the threads in slices,
 //! so without a reservation all of them would grow at once.
 
-use insitu_memory::{Budget, MemoryPool, Purpose, Reservation};
-use insitu_model::store::Work;
+use crate::{Budget, MemoryPool, Purpose, Reservation};
+use insitu_scheduler::Work;
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 const LARGE_AGGREGATE_BYTES: u64 = 32 << 20;
 const HUGE_AGGREGATE_BYTES: u64 = 64 << 20;
 
+/// What a [`LargeAggregatePermit`] reserves for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum AggregateSize {
     /// Thousands of groups.
@@ -32,7 +33,8 @@ impl Default for LargeAggregatePermit {
 }
 
 impl LargeAggregatePermit {
-    fn new(budget: Budget) -> LargeAggregatePermit {
+    /// The default takes `budget` from the pool of the process.
+    pub fn new(budget: Budget) -> LargeAggregatePermit {
         LargeAggregatePermit {
             reservation: Mutex::new(budget.create_empty_reservation()),
             budget,
