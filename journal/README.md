@@ -6,6 +6,7 @@ The history behind the code: each problem, the options with their numbers, and w
 
 - [Access groups belong to files](design/access-groups-per-file.md)
 - [Admission and memory under overload](design/admission.md)
+- [One verdict for all outputs](design/one-verdict.md)
 - [Aggregates](design/aggregates.md)
 - [Alerts](design/alerts.md)
 - [The allocator](design/allocator.md)

@@ -3,7 +3,7 @@
 use crate::runner::{Runner, Stop};
 use foldhash::HashMap;
 use insitu_model::coverage::Round;
-use insitu_model::record::{NodeReport, Progress, Record, Status, Summary};
+use insitu_model::record::{NodeReport, Progress, Record, Summary};
 use insitu_model::request::Request;
 use insitu_query::Micros;
 use std::time::Duration;
@@ -50,8 +50,7 @@ pub async fn wait_until_indexed(
             runner.interrupt.is_cancelled() || deadline.is_some_and(|end| Instant::now() >= end);
         if waiting_for.is_empty() || is_expired {
             if let Some(node) = waiting_for.first() {
-                summary.status = summary.status.max(Status::Truncated);
-                summary.reason = Some(format!(
+                summary.truncate(format!(
                     "{} nodes are still indexing, such as {node}",
                     waiting_for.len()
                 ));

@@ -1,6 +1,6 @@
 //! Finds the untraced events that a trace's nodes logged during its seconds.
 
-use crate::runner::{Runner, Stop, include_failures};
+use crate::runner::{Runner, Stop};
 use insitu_model::record::{Line, Record, Summary, Trace};
 use insitu_model::request::{Operation, Request};
 use insitu_query::Micros;
@@ -64,7 +64,7 @@ pub async fn run_with_nearby(
             .total
             .saturating_sub(included_count)
             .max(omitted_count);
-        include_failures(&mut summary, nearby);
+        summary.merge_losses(nearby);
     }
     // Several searches may have omitted the same lines.
     let bound = if is_single_search || omitted_count == 0 {

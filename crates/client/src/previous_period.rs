@@ -1,6 +1,6 @@
 //! `stats --offset`: runs an aggregate on two windows, and joins their rows.
 
-use crate::runner::{Runner, Stop, include_failures};
+use crate::runner::{Runner, Stop};
 use foldhash::HashMap;
 use insitu_model::aggregate::{AggregateSpec, DistinctCount, GroupBy, Measures, Row};
 use insitu_model::coverage::{Coverage, GapReason};
@@ -60,7 +60,7 @@ pub async fn compare_periods(
     summary.stats.network_bytes += previous.stats.network_bytes;
     summary.stats.log_bytes_read += previous.stats.log_bytes_read;
     summary.stats.index_bytes_read += previous.stats.index_bytes_read;
-    include_failures(&mut summary, previous);
+    summary.merge_losses(previous);
     Ok((rows.into_iter().map(Record::Row).collect(), summary))
 }
 

@@ -2,10 +2,8 @@
 
 use crate::shared_lines::SharedLines;
 use crate::{Client, ClientError};
-use foldhash::HashMap;
 use futures::FutureExt;
-use insitu_model::coverage::NodeStatus;
-use insitu_model::record::{Progress, Record, Status, Summary};
+use insitu_model::record::{Progress, Record, Summary};
 use insitu_model::request::Request;
 use std::time::{Duration, Instant};
 use tokio::sync::mpsc;
@@ -152,24 +150,6 @@ impl Runner<'_> {
             if let Some(end) = end {
                 return end.map_err(Stop::Failed);
             }
-        }
-    }
-}
-
-/// Adds to `summary` what a further request of its query could not cover.
-pub fn include_failures(summary: &mut Summary, further: Summary) {
-    summary.status = summary.status.max(further.status.min(Status::Truncated));
-    summary.reason = summary.reason.take().or(further.reason);
-    let nodes = further.coverage.nodes.into_iter();
-    let failed_nodes = nodes.filter(|node| node.status.is_failed());
-    let mut failed_nodes = HashMap::from_iter(failed_nodes.map(|node| (node.node.clone(), node)));
-    for node in &mut summary.coverage.nodes {
-        let Some(failed) = failed_nodes.remove(&node.node) else {
-            continue;
-        };
-        if !node.status.is_failed() {
-            (node.status, node.reason) = (NodeStatus::Partial, failed.reason);
-            node.gaps.extend(failed.gaps);
         }
     }
 }

@@ -82,9 +82,14 @@ impl ColumnSearch {
                 &mut results[..traces.len()],
             );
         }
-        if self.has_chain {
-            for (&trace, result) in traces.iter().zip(&mut results) {
-                if result.is_possible && !result.is_certain {
+        let may_lack_pairs = !context.deleted_times.is_empty();
+        if self.has_chain || may_lack_pairs {
+            for ((&trace, result), &is_unpaired) in
+                traces.iter().zip(&mut results).zip(&is_unpaired)
+            {
+                let needs_search =
+                    (self.has_chain && !result.is_certain) || (may_lack_pairs && is_unpaired);
+                if result.is_possible && needs_search {
                     self.undecided_traces.push(trace);
                     result.is_possible = false;
                 }

@@ -62,21 +62,27 @@ impl MetricPlan {
     }
 
     /// `rows` are those of each of `ranges`.
-    pub fn evaluate(&self, rows: &[GroupedRows]) -> Result<Value> {
-        let mut matrices =
-            (self.ranges.iter().zip(rows)).map(|(range, rows)| range.build_matrix(rows));
-        self.evaluate_expression(&self.expression, &mut matrices)
+    pub fn build_matrices(&self, rows: &[GroupedRows]) -> Result<Vec<Matrix>> {
+        let ranges = self.ranges.iter().zip(rows);
+        ranges
+            .map(|(range, rows)| range.build_matrix(rows))
+            .collect()
+    }
+
+    /// `matrices` are from [`Self::build_matrices`].
+    pub fn evaluate(&self, matrices: Vec<Matrix>) -> Result<Value> {
+        self.evaluate_expression(&self.expression, &mut matrices.into_iter())
     }
 
     fn evaluate_expression(
         &self,
         expression: &Expression,
-        matrices: &mut dyn Iterator<Item = Result<Matrix>>,
+        matrices: &mut dyn Iterator<Item = Matrix>,
     ) -> Result<Value> {
         Ok(Value::Matrix(match expression {
             Expression::Scalar(value) => return Ok(Value::Scalar(*value)),
             Expression::Constant(value) => self.expand_value(Value::Scalar(*value)),
-            Expression::Range(_) => matrices.next().expect("each range has rows")?,
+            Expression::Range(_) => matrices.next().expect("each range has rows"),
             Expression::Aggregation(aggregator, grouping, operand) => {
                 let operand = self.evaluate_expression(operand, matrices)?;
                 operators::aggregate_series(*aggregator, grouping, self.expand_value(operand))

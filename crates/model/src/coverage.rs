@@ -1,5 +1,7 @@
 //! Which nodes and time ranges a result covers.
 
+pub mod caveats;
+
 use insitu_query::Micros;
 use insitu_query::time::Window;
 use serde::{Deserialize, Serialize};
@@ -12,6 +14,8 @@ pub struct Coverage {
     pub timeline_window: Option<Window>,
     /// Every inventory node, once.
     pub nodes: Vec<NodeCoverage>,
+    /// The part of the searched time in which terminated nodes that are no longer listed may have had logs.
+    pub expired_window: Option<Window>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -67,6 +71,11 @@ pub struct Gap {
 }
 
 impl Gap {
+    /// Whether it keeps its node from being complete.
+    pub fn is_loss(&self) -> bool {
+        self.reason != GapReason::BeforeOldestLog
+    }
+
     /// Equal for the gaps of one node that may be merged. One file can be ambiguous in ways that different settings decide.
     pub fn get_key(&self) -> (GapReason, Option<String>, Option<String>) {
         let detail = (self.detail.as_ref()).filter(|_| self.reason == GapReason::Ambiguous);
@@ -148,9 +157,32 @@ impl NodeCoverage {
     pub fn is_retired(&self) -> bool {
         self.reason == Some(GapReason::Retired)
     }
+
+    /// The times of [`NodeCoverage::deleted`] that may have had matches.
+    pub fn list_deleted_windows(&self) -> impl Iterator<Item = Window> {
+        let contents = self.deleted.iter().filter(|content| content.may_match);
+        contents.map(|content| content.window)
+    }
 }
 
 impl Coverage {
+    /// The nodes that are complete or have failed.
+    pub fn count_searched_nodes(&self) -> usize {
+        let statuses = self.nodes.iter().map(|node| node.status);
+        statuses
+            .filter(|status| *status == NodeStatus::Complete || status.is_failed())
+            .count()
+    }
+
+    /// The times of the logs that may have had matches, and whose loss leaves the result complete.
+    pub fn list_deleted_windows(&self) -> impl Iterator<Item = Window> {
+        let windows = self
+            .nodes
+            .iter()
+            .flat_map(NodeCoverage::list_deleted_windows);
+        windows.chain(self.expired_window)
+    }
+
     /// The nodes of which the result may lack matches, in the order in which to name them: the newest failure
     /// first, and retired nodes last.
     pub fn list_failed_nodes(&self) -> Vec<&NodeCoverage> {
@@ -183,16 +215,8 @@ impl Coverage {
     /// The times that may lack matches, as disjoint windows in ascending order.
     pub fn get_uncovered_windows(&self) -> Vec<Window> {
         let gaps = self.nodes.iter().flat_map(|node| &node.gaps);
-        let mut windows: Vec<Window> = gaps
-            .filter(|gap| gap.reason != GapReason::BeforeOldestLog)
-            .map(|gap| gap.window)
-            .collect();
-        let deleted = self.nodes.iter().flat_map(|node| &node.deleted);
-        windows.extend(
-            deleted
-                .filter(|content| content.may_match)
-                .map(|content| content.window),
-        );
+        let windows = gaps.filter(|gap| gap.is_loss()).map(|gap| gap.window);
+        let mut windows = Vec::from_iter(windows.chain(self.list_deleted_windows()));
         windows.sort_unstable_by_key(|window| window.since);
         windows.dedup_by(|next, merged| {
             let is_adjacent = next.since <= merged.until;

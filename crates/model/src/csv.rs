@@ -186,6 +186,13 @@ fn list_row_columns(group_names: Vec<String>, spec: &AggregateSpec) -> Vec<Strin
     {
         columns.extend(measures.iter().map(|name| format!("{prefix}{name}")));
     }
+    if spec.distinct.is_some() {
+        columns.push("distinct_exact".into());
+        columns.extend(spec.offset.map(|_| "previous_distinct_exact".into()));
+    }
+    if spec.step.is_some() {
+        columns.extend(["covered_from", "covered_to"].map(String::from));
+    }
     columns
 }
 
@@ -199,6 +206,14 @@ fn list_row_cells(row: &Row, spec: &AggregateSpec) -> Vec<String> {
     add_measure_cells(&mut cells, &row.get_measures(), spec);
     if let Some(previous) = &row.previous {
         add_measure_cells(&mut cells, previous, spec);
+    }
+    let previous_distinct = row.previous.as_ref().and_then(|previous| previous.distinct);
+    let distinct_counts = row.distinct.into_iter().chain(previous_distinct);
+    cells.extend(distinct_counts.map(|distinct| distinct.is_exact.to_string()));
+    if spec.step.is_some() {
+        let bounds = row.covered.map(|window| [window.since, window.until]);
+        let bounds = bounds.map(|times| times.map(|time| format_utc(time).to_string()));
+        cells.extend(bounds.unwrap_or_default());
     }
     cells
 }

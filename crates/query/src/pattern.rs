@@ -103,6 +103,17 @@ impl Expression {
         self.list_sequences().iter().any(|it| it.has_spans)
     }
 
+    /// Whether it has `and not` anywhere, as `duration<D` does too.
+    pub fn has_negation(&self) -> bool {
+        match self {
+            Expression::Sequence(_) | Expression::MinDuration(_) => false,
+            Expression::And(left, right) | Expression::Or(left, right) => {
+                left.has_negation() || right.has_negation()
+            }
+            Expression::AndNot(..) => true,
+        }
+    }
+
     /// Whether it tests the trace's duration anywhere.
     pub fn has_duration(&self) -> bool {
         match self {

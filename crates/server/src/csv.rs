@@ -6,6 +6,7 @@ use axum::http::StatusCode;
 use axum::http::header::{CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use insitu_client::{CancellationToken, Client, Extension, Query, run_query};
+use insitu_model::coverage::caveats::{Caveat, join_node_names};
 use insitu_model::csv::CsvTable;
 use insitu_model::record::{Record, Status, Summary};
 use std::io;
@@ -15,8 +16,6 @@ use tokio::sync::mpsc;
 use tokio_util::io::ReaderStream;
 
 const READ_BUFFER_BYTES: usize = 256 << 10;
-/// The most nodes that `Insitu-Missing-Nodes` names.
-const MAX_NAMED_NODES: usize = 50;
 
 pub(crate) async fn send_table(client: &Client, query: &Query) -> Result<Response, ApiError> {
     if query.extension == Some(Extension::Follow) {
@@ -43,15 +42,32 @@ pub(crate) async fn send_table(client: &Client, query: &Query) -> Result<Respons
             return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, reason));
         }
     };
-    let failed_nodes = summary.coverage.list_failed_nodes().into_iter();
-    let names = Vec::from_iter(failed_nodes.take(MAX_NAMED_NODES).map(|node| &*node.node));
+    let caveats = summary.list_caveats();
+    let (mut count, mut missing_nodes) = (summary.count.total, String::new());
+    for caveat in &caveats {
+        match caveat {
+            Caveat::FailedNodes { nodes, .. } => missing_nodes = join_node_names(nodes, ","),
+            // The total is only the size of the sample.
+            Caveat::Estimate(estimate) if summary.status == Status::Complete => {
+                count = estimate.value;
+            }
+            Caveat::Refused(_)
+            | Caveat::Truncated(_)
+            | Caveat::DeletedLogs { .. }
+            | Caveat::Estimate(_)
+            | Caveat::InexactCount
+            | Caveat::AccessGroups(_) => {}
+        }
+    }
+    let kinds = Vec::from_iter(caveats.iter().map(Caveat::get_kind));
     let headers = [
         (CONTENT_TYPE.as_str(), "text/csv; charset=utf-8".to_owned()),
         (CONTENT_LENGTH.as_str(), length.to_string()),
         (CACHE_CONTROL.as_str(), "no-store".to_owned()),
         ("insitu-status", status.to_owned()),
-        ("insitu-count", summary.count.total.to_string()),
-        ("insitu-missing-nodes", names.join(",")),
+        ("insitu-count", count.to_string()),
+        ("insitu-missing-nodes", missing_nodes),
+        ("insitu-caveats", kinds.join(",")),
     ];
     let body = Body::from_stream(ReaderStream::with_capacity(file, READ_BUFFER_BYTES));
     Ok((headers, body).into_response())

@@ -6,7 +6,7 @@ mod search;
 mod v3;
 
 use crate::error::ApiError;
-use crate::results::{collect_records, describe_coverage};
+use crate::results::{collect_records, describe_caveats};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
@@ -14,6 +14,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use insitu_client::Client;
 use insitu_model::aggregate::{AggregateSpec, GroupBy};
+use insitu_model::coverage::caveats::Caveat;
 use insitu_model::record::{Record, Span, Status, Summary, Trace};
 use insitu_model::request::{Operation, Options, Request};
 use insitu_query::pattern::StepMask;
@@ -62,7 +63,7 @@ async fn list_services(State(client): State<Client>) -> Result<Json<Value>, ApiE
         by: GroupBy::Fields(vec!["service".into()]),
         ..AggregateSpec::default()
     };
-    let (records, summary) = run_request(
+    let (records, mut summary) = run_request(
         &client,
         Operation::Stats {
             filter: "*".into(),
@@ -72,6 +73,9 @@ async fn list_services(State(client): State<Client>) -> Result<Json<Value>, ApiE
         None,
     )
     .await?;
+    // The list stands for the logs that remain.
+    (summary.coverage.nodes.iter_mut()).for_each(|node| node.deleted.clear());
+    summary.coverage.expired_window = None;
     let names = records.into_iter().filter_map(|record| match record {
         Record::Row(row) => row.group.into_iter().next()?,
         _ => None,
@@ -81,22 +85,30 @@ async fn list_services(State(client): State<Client>) -> Result<Json<Value>, ApiE
     encode_partial_list("services", Vec::from_iter(names), &summary)
 }
 
-/// Jaeger's response with `items`. An incomplete `summary` is in `errors`, or is an error if there are no items.
+/// Jaeger's response with `items`, and the caveats of `summary` in `warnings`. A status other than `complete` is also
+/// in `errors`. Without items, any loss is an error.
 fn encode_partial_list(
     noun: &str,
     items: Vec<impl serde::Serialize>,
     summary: &Summary,
 ) -> Result<Json<Value>, ApiError> {
-    if summary.status == Status::Complete {
-        return Ok(Json(json!({ "data": items })));
-    }
-    if items.is_empty() {
+    if items.is_empty() && has_loss(summary) {
         return Err(create_incomplete_error(summary));
     }
-    let coverage = describe_coverage(summary);
-    let message = format!("{noun} may be missing: {coverage}");
-    let error = json!({ "code": StatusCode::SERVICE_UNAVAILABLE.as_u16(), "msg": message });
-    Ok(Json(json!({ "data": items, "errors": [error] })))
+    let (mut response, warnings) = (json!({ "data": items }), describe_caveats(summary));
+    if summary.status != Status::Complete {
+        let message = format!("{noun} may be missing: {}", warnings.join("; "));
+        let error = json!({ "code": StatusCode::SERVICE_UNAVAILABLE.as_u16(), "msg": message });
+        response["errors"] = json!([error]);
+    }
+    if !warnings.is_empty() {
+        response["warnings"] = warnings.into();
+    }
+    Ok(Json(response))
+}
+
+fn has_loss(summary: &Summary) -> bool {
+    summary.list_caveats().iter().any(Caveat::is_loss)
 }
 
 async fn get_trace(
@@ -133,7 +145,7 @@ fn encode_list(name: &'static str, items: impl Iterator<Item = Value>) -> JsonLi
     BTreeMap::from([(name, items.map(encode_item).collect())])
 }
 
-/// An empty result has no span to carry its coverage, so it is an error unless it is complete.
+/// An empty result has no span to carry its coverage, so it is an error if it has a loss.
 async fn find_traces(client: &Client, search: Search) -> Result<Vec<FoundTrace>, ApiError> {
     let mut results = Vec::new();
     match search {
@@ -151,13 +163,13 @@ async fn find_traces(client: &Client, search: Search) -> Result<Vec<FoundTrace>,
     }
     let incomplete = results
         .iter()
-        .find(|(traces, summary)| traces.is_empty() && summary.status != Status::Complete);
+        .find(|(traces, summary)| traces.is_empty() && has_loss(summary));
     let incomplete = incomplete.map(|(_, summary)| Arc::new(summary.clone()));
     // Several IDs can lead to one trace.
     let (mut found, mut listed_ids) = (Vec::new(), BTreeSet::new());
     for (mut traces, summary) in results {
         let summary = match &incomplete {
-            Some(incomplete) if summary.status == Status::Complete => incomplete.clone(),
+            Some(incomplete) if !has_loss(&summary) => incomplete.clone(),
             _ => Arc::new(summary),
         };
         traces.retain(|trace| listed_ids.insert(trace.trace_id.clone()));
@@ -181,8 +193,7 @@ async fn look_up_trace(
     let (records, mut summary) =
         run_request(client, operation, window, Some(MAX_CANDIDATE_COUNT)).await?;
     if summary.count.total > MAX_CANDIDATE_COUNT {
-        summary.status = summary.status.max(Status::Truncated);
-        summary.reason = Some(format!("the ID leads to over {MAX_CANDIDATE_COUNT} traces"));
+        summary.truncate(format!("the ID leads to over {MAX_CANDIDATE_COUNT} traces"));
     }
     Ok((list_traces(records).collect(), summary))
 }
@@ -210,8 +221,7 @@ async fn find_matches(
                 candidate_count = (4 * candidate_count).min(MAX_CANDIDATE_COUNT);
                 continue;
             }
-            summary.status = summary.status.max(Status::Truncated);
-            summary.reason = Some(format!(
+            summary.truncate(format!(
                 "only the newest {MAX_CANDIDATE_COUNT} traces with all tags were tested for one span that has them all"
             ));
         }
@@ -240,8 +250,8 @@ fn list_traces(records: Vec<Record>) -> impl Iterator<Item = Trace> {
 }
 
 fn create_incomplete_error(summary: &Summary) -> ApiError {
-    let coverage = describe_coverage(summary);
-    let message = format!("nothing found, but the search is incomplete: {coverage}");
+    let causes = describe_caveats(summary).join("; ");
+    let message = format!("nothing found, but the search is incomplete: {causes}");
     ApiError::new(StatusCode::SERVICE_UNAVAILABLE, message)
 }
 

@@ -23,7 +23,7 @@ mod rules_api;
 mod sign_in;
 mod tls;
 
-pub use alerts::{Alertmanager, AlertmanagerError};
+pub use alerts::{Alertmanager, AlertmanagerError, StateLocation};
 pub use loki::LokiConfig;
 pub use mcp::serve_mcp;
 pub use rules::RulesFile;
@@ -54,6 +54,8 @@ pub struct ServerConfig {
     pub host_names: Vec<String>,
     pub rules: Option<RulesFile>,
     pub alertmanagers: Vec<Alertmanager>,
+    /// `None` keeps the state of alerts only in memory.
+    pub state_location: Option<StateLocation>,
     /// The URL under which people reach the page, for sign-in and the links of alerts. `None` is the server's own.
     pub external_url: Option<String>,
     pub loki: LokiConfig,
@@ -70,6 +72,7 @@ impl Default for ServerConfig {
             host_names: Vec::new(),
             rules: None,
             alertmanagers: Vec::new(),
+            state_location: None,
             external_url: None,
             loki: LokiConfig::default(),
             sign_in: None,
@@ -101,6 +104,7 @@ pub struct Server {
     access: Arc<guard::Access>,
     rules: Option<RulesFile>,
     alertmanagers: Vec<Alertmanager>,
+    state_location: Option<StateLocation>,
     base_url: String,
     loki: LokiConfig,
 }
@@ -147,6 +151,7 @@ impl Server {
             tls,
             rules: config.rules,
             alertmanagers: config.alertmanagers,
+            state_location: config.state_location,
             base_url,
             loki: config.loki,
             access: Arc::new(guard::Access {
@@ -172,6 +177,7 @@ impl Server {
             client: self.access.client.clone(),
             alertmanagers: self.alertmanagers.into_iter().map(Arc::new).collect(),
             base_url: self.base_url,
+            state_location: self.state_location,
         });
         let rules = Arc::new(Mutex::new(rules::Rules::default()));
         let _watcher = self.rules.map(|file| {

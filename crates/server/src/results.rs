@@ -3,11 +3,8 @@
 use crate::error::ApiError;
 use axum::http::StatusCode;
 use insitu_client::Client;
-use insitu_model::coverage::NodeStatus;
 use insitu_model::record::{Record, Summary};
 use insitu_model::request::Request;
-
-pub(crate) const MAX_NAMED_NODES: usize = 50;
 
 /// The records of `request` without progress reports, and its summary.
 pub(crate) async fn collect_records(
@@ -30,33 +27,8 @@ pub(crate) async fn collect_records(
     ))
 }
 
-pub(crate) fn describe_coverage(summary: &Summary) -> String {
-    let nodes =
-        Vec::from_iter(
-            summary.coverage.nodes.iter().filter(|node| {
-                !matches!(node.status, NodeStatus::Excluded | NodeStatus::Terminated)
-            }),
-        );
-    let incomplete = summary.coverage.list_failed_nodes().into_iter();
-    let names: Vec<&str> = incomplete.map(|node| node.node.as_str()).collect();
-    let mut description = format!(
-        "{} of {} nodes complete",
-        nodes.len() - names.len(),
-        nodes.len()
-    );
-    if !names.is_empty() {
-        description += &format!(
-            "; not covered: {}",
-            names[..names.len().min(MAX_NAMED_NODES)].join(", ")
-        );
-    }
-    if let Some(groups) = &summary.groups {
-        description += &format!("; only the access groups {}", groups.join(", "));
-    }
-    summary
-        .reason
-        .iter()
-        .fold(description, |description, reason| {
-            format!("{description}; {reason}")
-        })
+/// The message of each caveat.
+pub(crate) fn describe_caveats(summary: &Summary) -> Vec<String> {
+    let caveats = summary.list_caveats();
+    caveats.iter().map(ToString::to_string).collect()
 }

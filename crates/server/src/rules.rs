@@ -55,17 +55,8 @@ pub(crate) struct RunningAlert {
 }
 
 impl Rules {
-    /// An alert whose groups stay the same keeps its state, so an edit during an outage resolves nothing.
+    /// An alert keeps its state as far as [`AlertState::set_parameters`] allows.
     pub fn replace_queries(&mut self, queries: Vec<SavedQuery>, context: &Arc<AlertContext>) {
-        let list_groups = |query: &SavedQuery| {
-            Vec::from_iter(
-                query
-                    .parameters
-                    .iter()
-                    .filter(|(name, _)| name == "by")
-                    .cloned(),
-            )
-        };
         let mut previous_alerts = std::mem::take(&mut self.alerts);
         for query in &queries {
             let Some(rule) = query.alert.clone() else {
@@ -74,9 +65,9 @@ impl Rules {
             let alert = match previous_alerts.remove(&query.name) {
                 Some(alert) if alert.query == *query => alert,
                 previous => {
-                    let previous =
-                        previous.filter(|alert| list_groups(&alert.query) == list_groups(query));
-                    let state = previous.map(|alert| alert.state).unwrap_or_default();
+                    let load_state = || Arc::new(Mutex::new(context.load_state(query, &rule)));
+                    let state = previous.map_or_else(load_state, |alert| alert.state);
+                    state.lock().set_parameters(&query.parameters);
                     let task = tokio::spawn(run_rule(
                         context.clone(),
                         query.clone(),

@@ -57,7 +57,7 @@ async fn list_queries(
             "description": query.description,
             "command": query.get_command(),
             "parameters": query.parameters,
-            "alert": alert.map(|(rule, alert)| describe_alert(rule, &alert.state.lock())),
+            "alert": alert.map(|(rule, alert)| describe_alert(rule, &state.context.lock_state(&alert.state))),
         })
     };
     let queries = Vec::from_iter(rules.queries.iter().map(describe_query));
@@ -135,7 +135,10 @@ async fn export_metrics(
     });
     let rules = state.rules.lock();
     for (name, alert) in &rules.alerts {
-        let (state, labels) = (alert.state.lock(), [("query", escape_label(name))]);
+        let (state, labels) = (
+            state.context.lock_state(&alert.state),
+            [("query", escape_label(name))],
+        );
         let Some(result) = state.last_result else {
             continue;
         };

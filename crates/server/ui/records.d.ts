@@ -124,6 +124,7 @@ export interface Summary {
   status: "complete" | "partial" | "truncated" | "refused";
   reason?: string;
   count: { total: number; certain: number; possible: number; exact: boolean; estimate?: { value: number } };
+  caveats?: { kind: string; message: string }[];
   returned: number;
   notices: string[];
   first_seen?: string;

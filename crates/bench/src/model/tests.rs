@@ -428,6 +428,7 @@ fn revision_over_the_budget_must_count_the_range_that_it_lists() {
             groups: None,
             coverage: coverage::Coverage {
                 timeline_window: None,
+                expired_window: None,
                 window: Window {
                     since: window.start,
                     until: window.end,

@@ -54,17 +54,12 @@ impl TimelineNotes {
         let has_lost_matches =
             (has_lost_log || has_uncounted_node(summary)) && !request.options.only_certain;
         let counted_total = summary.count.total;
-        let mut truncate = |reason: &str| {
-            if summary.status != Status::Truncated {
-                (summary.status, summary.reason) = (Status::Truncated, Some(reason.into()));
-            }
-        };
         let has_traces = self.trace_count > 0;
         // With other nodes and clock offsets, a coordinator can lack a match although no log has changed.
         let lacks_traces =
             has_traces && self.trace_count < first_total.min(limit) && !has_lost_matches;
         if lacks_traces || (has_traces && self.trace_count < counted_total.min(limit)) {
-            truncate(
+            summary.truncate(
                 "the query was resumed, and its next coordinator did not find all matches that were counted",
             );
         }
@@ -128,8 +123,7 @@ impl TimelineNotes {
             }
         }
         if let Some(reason) = self.truncation.clone() {
-            summary.status = Status::Truncated;
-            summary.reason.get_or_insert(reason);
+            summary.truncate(reason);
         }
         if let count @ 1.. = self.unknown_count {
             summary.notices.push(format!(
@@ -169,9 +163,8 @@ pub(super) fn amend_summary(
         (summary.status == Status::Complete && has_known_loss(request, resume))
             .then_some(MISSING_LINES_REASON)
     });
-    if let Some(reason) = truncation.filter(|_| summary.status != Status::Truncated) {
-        summary.status = Status::Truncated;
-        summary.reason = Some(reason.into());
+    if let Some(reason) = truncation {
+        summary.truncate(reason);
     }
 }
 
@@ -302,6 +295,7 @@ mod tests {
             coverage: Coverage {
                 window: request.window,
                 timeline_window: None,
+                expired_window: None,
                 nodes: Vec::new(),
             },
             stats: Stats::default(),

@@ -2,6 +2,7 @@
 //!
 //! A poll's coverage is that of the whole window, but for the gaps in content that the node's cursors have passed.
 
+use insitu_model::coverage::caveats::Caveat;
 use insitu_model::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
 use insitu_model::follow::{DelayedNode, ReceivedPoll};
 use insitu_model::record::{Line, Progress, Status, Summary};
@@ -104,6 +105,11 @@ impl RunCoverage {
             },
             known_notices: first.notices.iter().cloned().collect(),
         };
+        // The progress names the failed nodes itself.
+        let caveats = first.list_caveats().into_iter();
+        let caveats =
+            caveats.filter(|it| matches!(it, Caveat::DeletedLogs { .. } | Caveat::AccessGroups(_)));
+        (coverage.unsent_notices).extend(caveats.map(|caveat| caveat.to_string()));
         coverage.add_poll(first, poll);
         coverage
     }

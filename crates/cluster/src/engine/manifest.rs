@@ -616,6 +616,7 @@ impl Manifest {
         Coverage {
             window: request.window,
             timeline_window: has_timelines.then(|| self.get_timeline_range()),
+            expired_window: self.roster_gaps.expired_window,
             nodes,
         }
     }
@@ -812,6 +813,7 @@ pub(super) fn build_refused_coverage(
     Coverage {
         window,
         timeline_window: None,
+        expired_window: None,
         nodes: (inventory.nodes.iter().filter(|it| !it.is_vacant()))
             .map(build_node)
             .collect(),

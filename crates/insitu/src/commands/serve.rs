@@ -1,9 +1,11 @@
 //! `insitu serve`: the web UI and the HTTP APIs.
 
-use crate::config::ClientSetup;
+use crate::config::{ClientSetup, find_default_config};
 use crate::{ExitStatus, host, saved_cluster};
 use insitu_client::Client;
-use insitu_server::{Alertmanager, LokiConfig, RulesFile, Server, ServerConfig, SignInArguments};
+use insitu_server::{
+    Alertmanager, LokiConfig, RulesFile, Server, ServerConfig, SignInArguments, StateLocation,
+};
 use insitu_trust::Credential;
 use std::io::Write;
 use std::net::SocketAddr;
@@ -83,6 +85,29 @@ fn parse_percentage(text: &str) -> Result<f64, &'static str> {
         .ok_or("expected a percentage from 0% to 100%")
 }
 
+/// `None` without rules, for a saved result, and without a home directory.
+fn find_state_location(arguments: &Arguments) -> Option<StateLocation> {
+    let rules_path = arguments
+        .rules
+        .as_ref()
+        .filter(|_| arguments.from.is_none())?;
+    let config_path = (arguments.config.clone()).or_else(|| find_default_config().ok())?;
+    let [rules_path, config_path] =
+        [rules_path, &config_path].map(|it| std::path::absolute(it).ok());
+    let directory = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from);
+    let directory = (directory.filter(|directory| directory.is_absolute()))
+        .or_else(|| Some(std::env::home_dir()?.join(".local/state")))?;
+    Some(StateLocation {
+        directory: directory.join("insitu/alerts"),
+        server_key: format!(
+            "{}\n{}\n{}",
+            config_path?.display(),
+            rules_path?.display(),
+            arguments.listen
+        ),
+    })
+}
+
 #[tokio::main(worker_threads = 4)]
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
     let stop_signal = host::watch_stop_signals()?;
@@ -93,6 +118,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
         .iter()
         .map(|url| Alertmanager::new(url));
     let alertmanagers = alertmanagers.collect::<Result<_, _>>()?;
+    let state_location = find_state_location(&arguments);
     let client = start_client(arguments.config, arguments.from.as_deref())?;
     let config = ServerConfig {
         listen: arguments.listen,
@@ -101,6 +127,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
         host_names: arguments.host_name,
         rules,
         alertmanagers,
+        state_location,
         external_url: arguments.external_url.map(|url| url.to_string()),
         loki: LokiConfig {
             labels: arguments.loki_label,

@@ -258,7 +258,7 @@ fn parse_coordinator(
     Ok(name.trim().to_owned())
 }
 
-fn find_default_config() -> anyhow::Result<PathBuf> {
+pub fn find_default_config() -> anyhow::Result<PathBuf> {
     let get_variable = |name| {
         std::env::var_os(name)
             .filter(|value| !value.is_empty())

@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use std::path::{Path, PathBuf};
 
 pub use agent::{AgentFile, KubernetesTable, NODE_SETTINGS_FILE_NAME, read_node_sources};
-pub use client::{ClientSetup, load_client};
+pub use client::{ClientSetup, find_default_config, load_client};
 pub(crate) use inventory::{SharedSettings, read_inventory_file};
 pub use limits::LimitsTable;
 pub use source::SourceTable;

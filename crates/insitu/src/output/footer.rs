@@ -7,6 +7,7 @@ use super::style::{
 };
 use insitu_model::aggregate::GroupBy;
 use insitu_model::causes::Analysis;
+use insitu_model::coverage::caveats::Caveat;
 use insitu_model::coverage::{Coverage, GapReason, NodeCoverage, NodeStatus};
 use insitu_model::record::{Estimate, Progress, Status, Summary};
 use insitu_model::request::{Operation, Request};
@@ -54,14 +55,23 @@ pub fn build_footer(terminal: &Terminal, request: &Request, summary: &Summary) -
         );
     }
     lines.push((PLAIN, describe_count(terminal, request, summary)));
-    let nodes = describe_coverage(&summary.coverage)
+    let mut nodes = describe_coverage(&summary.coverage)
         + &describe_deleted_logs(terminal, &summary.coverage).unwrap_or_default()
         + &describe_retention(terminal, &summary.coverage).unwrap_or_default();
-    let groups = summary
-        .groups
-        .as_ref()
-        .map(|groups| format!("; only the groups {}", escape_text(&groups.join(", "))));
-    let nodes = nodes + &groups.unwrap_or_default();
+    for caveat in summary.list_caveats() {
+        match caveat {
+            Caveat::AccessGroups(groups) => {
+                nodes += &format!("; only the groups {}", escape_text(&groups.join(", ")));
+            }
+            // The line of the coverage has these in more detail, and that of the count the last two.
+            Caveat::Refused(_)
+            | Caveat::FailedNodes { .. }
+            | Caveat::Truncated(_)
+            | Caveat::DeletedLogs { .. }
+            | Caveat::Estimate(_)
+            | Caveat::InexactCount => {}
+        }
+    }
     lines.push(match summary.status {
         Status::Complete => (DIM, format!("complete: {nodes}")),
         Status::Partial => (ERROR, format!("PARTIAL {nodes}")),
@@ -298,9 +308,7 @@ fn describe_coverage(coverage: &Coverage) -> String {
             .filter(move |node| node.status == status)
     };
     let count_nodes = |status| select_nodes(status).count();
-    let searched_count = coverage.nodes.len()
-        - count_nodes(NodeStatus::Excluded)
-        - count_nodes(NodeStatus::Terminated);
+    let searched_count = coverage.count_searched_nodes();
     let complete_count = count_nodes(NodeStatus::Complete);
     let mut text = format!(
         "{}/{} nodes",
@@ -367,6 +375,8 @@ fn describe_deleted_logs(terminal: &Terminal, coverage: &Coverage) -> Option<Str
         let others = node.deleted.iter();
         gaps.extend(others.map(|content| (false, content.window, &content.path, &node.node)));
     }
+    let expired_nodes = "earlier nodes".to_owned();
+    gaps.extend((coverage.expired_window).map(|window| (false, window, &None, &expired_nodes)));
     let window = gaps.iter().map(|gap| gap.1).reduce(Window::unite)?;
     gaps.sort_by_key(|&(is_hole, window, ..)| Reverse((is_hole, window.until)));
     let mut streams = std::collections::HashSet::new();

@@ -3,7 +3,7 @@
 use crate::output::describe_query;
 use anyhow::ensure;
 use insitu_client::SavedScope;
-use insitu_model::coverage::{Gap, GapReason, NodeStatus};
+use insitu_model::coverage::{DeletedContent, Gap, GapReason, NodeStatus};
 use insitu_model::ndjson::{ResultReader, SavedResult};
 use insitu_model::record::{Line, Record, Status, Summary, Trace};
 use insitu_model::request::Request;
@@ -179,6 +179,16 @@ impl SavedContent {
             scope.truncation = Some(format!("the saved result is incomplete: {reason}"));
         }
         scope.groups = summary.groups.or(scope.groups.take());
+        // Any node can report it, since it concerns no listed one.
+        let mut expired_content = summary
+            .coverage
+            .expired_window
+            .map(|window| DeletedContent {
+                window,
+                path: None,
+                is_hole: false,
+                may_match: true,
+            });
         for coverage in summary.coverage.nodes {
             let is_new = !self.nodes.contains_key(&coverage.node);
             match coverage.status {
@@ -190,6 +200,7 @@ impl SavedContent {
             }
             let node = self.nodes.entry(coverage.node).or_default();
             node.deleted.extend(coverage.deleted);
+            node.deleted.extend(expired_content.take());
             node.gaps.extend(coverage.gaps.into_iter().map(|gap| Gap {
                 reason: match gap.reason {
                     GapReason::Pending => GapReason::Deadline,

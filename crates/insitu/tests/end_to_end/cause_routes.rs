@@ -32,6 +32,7 @@ impl Server {
             client.build_command(&["serve", "--listen=127.0.0.1:0", "--token", TOKEN]);
         let mut process = command
             .args(arguments)
+            .env("XDG_STATE_HOME", client.config.with_file_name("state"))
             .stdout(Stdio::piped())
             .spawn()
             .unwrap();
@@ -53,22 +54,33 @@ impl Server {
 
     /// The whole response, with its status line and headers.
     pub fn fetch_text(&self, path: &str) -> String {
-        std::io::read_to_string(self.open_response(path)).unwrap()
+        self.fetch_text_with(path, "")
     }
 
-    fn open_response(&self, path: &str) -> TcpStream {
+    /// Each line of `headers` ends with CRLF.
+    pub fn fetch_text_with(&self, path: &str, headers: &str) -> String {
+        std::io::read_to_string(self.open_response(path, headers)).unwrap()
+    }
+
+    /// Sends SIGKILL and waits for the exit.
+    pub fn stop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+
+    fn open_response(&self, path: &str, headers: &str) -> TcpStream {
         let mut stream = TcpStream::connect(&self.address).unwrap();
         stream.set_read_timeout(Some(READ_TIMEOUT)).unwrap();
         // The body of an HTTP/1.0 response has no chunks.
         let request = format!(
-            "GET {path} HTTP/1.0\r\nHost: localhost\r\nAuthorization: Bearer {TOKEN}\r\n\r\n"
+            "GET {path} HTTP/1.0\r\nHost: localhost\r\nAuthorization: Bearer {TOKEN}\r\n{headers}\r\n"
         );
         stream.write_all(request.as_bytes()).unwrap();
         stream
     }
 
     pub fn fetch_path(&self, path: &str) -> (u16, impl Iterator<Item = Value> + use<>) {
-        let mut lines = BufReader::new(self.open_response(path))
+        let mut lines = BufReader::new(self.open_response(path, ""))
             .lines()
             .map(Result::unwrap);
         let status = lines
@@ -105,8 +117,7 @@ impl Server {
 
 impl Drop for Server {
     fn drop(&mut self) {
-        let _ = self.process.kill();
-        let _ = self.process.wait();
+        self.stop();
     }
 }
 

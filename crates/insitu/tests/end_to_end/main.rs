@@ -6,6 +6,7 @@ mod broad;
 mod calls;
 mod cause_routes;
 mod causes;
+mod caveats;
 mod certainty;
 mod check;
 mod context_lines;

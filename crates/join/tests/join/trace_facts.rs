@@ -101,6 +101,7 @@ fn find_group(by: &'static str, events: &[Event]) -> Option<String> {
     let coverage = Coverage {
         window: Window::ALL,
         timeline_window: None,
+        expired_window: None,
         nodes: Vec::new(),
     };
     let rows = result.aggregate.into_rows(&spec.unwrap(), &coverage);

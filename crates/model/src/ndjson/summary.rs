@@ -26,6 +26,9 @@ pub(super) struct JsonSummary {
     retry_after_ms: Option<u64>,
     #[serde(with = "JsonCount")]
     count: Count,
+    /// They follow from the other fields.
+    #[serde(skip_deserializing, skip_serializing_if = "Vec::is_empty")]
+    caveats: Vec<JsonCaveat>,
     returned: u64,
     notices: Vec<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -39,6 +42,12 @@ pub(super) struct JsonSummary {
     stats: Stats,
     #[serde(skip_serializing_if = "Option::is_none")]
     plan: Option<Plan>,
+}
+
+#[derive(Serialize)]
+struct JsonCaveat {
+    kind: &'static str,
+    message: String,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -58,6 +67,8 @@ struct JsonCoverage {
     until: JsonTime,
     #[serde(skip_serializing_if = "Option::is_none")]
     timelines: Option<JsonRange>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    expired: Option<JsonRange>,
     nodes: Vec<JsonNodeCoverage>,
 }
 
@@ -178,6 +189,7 @@ impl JsonCoverage {
             since,
             until,
             timelines,
+            expired: (coverage.expired_window).map(|window| JsonRange::new(window, end)),
             nodes: nodes.collect(),
         }
     }
@@ -229,6 +241,7 @@ impl JsonCoverage {
             }
             .into_window(),
             timeline_window: self.timelines.map(JsonRange::into_window),
+            expired_window: self.expired.map(JsonRange::into_window),
             nodes: nodes.collect(),
         }
     }
@@ -467,7 +480,12 @@ impl JsonQuery {
 
 impl JsonSummary {
     pub fn new(summary: Summary, request: &Request) -> JsonSummary {
+        let caveats = summary.list_caveats().into_iter().map(|caveat| JsonCaveat {
+            kind: caveat.get_kind(),
+            message: caveat.to_string(),
+        });
         JsonSummary {
+            caveats: caveats.collect(),
             revision: Some(summary.revision),
             is_final: Some(summary.is_final),
             status: summary.status,

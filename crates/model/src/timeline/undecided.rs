@@ -1,7 +1,7 @@
 //! Reports the lines whose timeline has two readings as `ambiguous` gaps. Only a stitched trace shows them, so no node can.
 
-use crate::coverage::{Gap, GapReason, NodeStatus, Round};
-use crate::record::{Line, Status, Summary};
+use crate::coverage::{Gap, GapReason, Round};
+use crate::record::{Line, Summary};
 use insitu_query::time::Window;
 use std::collections::BTreeMap;
 
@@ -55,13 +55,10 @@ impl UndecidedLines {
 
     pub fn add_gaps(&self, summary: &mut Summary) {
         for (detail, files) in &self.0 {
-            for node in &mut summary.coverage.nodes {
-                let node_files = files.range((node.node.clone(), String::new())..);
-                for ((_, path), &window) in node_files.take_while(|it| it.0.0 == node.node) {
-                    if !node.status.is_failed() {
-                        node.status = NodeStatus::Partial;
-                        node.reason = Some(GapReason::Ambiguous);
-                    }
+            for index in 0..summary.coverage.nodes.len() {
+                let name = summary.coverage.nodes[index].node.clone();
+                let node_files = files.range((name.clone(), String::new())..);
+                for ((_, path), &window) in node_files.take_while(|it| it.0.0 == name) {
                     let gap = Gap {
                         window,
                         reason: GapReason::Ambiguous,
@@ -69,14 +66,12 @@ impl UndecidedLines {
                         round: Some(Round::Fetch),
                         detail: Some((*detail).into()),
                     };
-                    match (node.gaps.iter_mut()).find(|known| known.get_key() == gap.get_key()) {
+                    let gaps = &mut summary.coverage.nodes[index].gaps;
+                    match gaps.iter_mut().find(|it| it.get_key() == gap.get_key()) {
                         Some(known) => known.window = known.window.unite(window),
-                        None => node.gaps.push(gap),
+                        None => summary.add_gap(index, gap),
                     }
                 }
-            }
-            if summary.status == Status::Complete {
-                summary.status = Status::Partial;
             }
             if !summary.notices.iter().any(|it| it.ends_with(detail)) {
                 let describe = |(node, path): &(_, _)| format!("{node}: {path} is {detail}");

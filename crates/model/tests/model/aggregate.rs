@@ -30,6 +30,7 @@ fn build_coverage(gaps: &[(i64, i64, GapReason)]) -> Coverage {
             until: 50,
         },
         timeline_window: None,
+        expired_window: None,
         nodes: vec![node],
     }
 }

@@ -82,6 +82,7 @@ fn build_result(window: Window) -> (Request, Vec<Record>) {
         coverage: Coverage {
             window,
             timeline_window: None,
+            expired_window: None,
             nodes: vec![node],
         },
         stats: Stats::default(),

@@ -198,7 +198,8 @@ tag_struct!(LineContent { 1: 0 });
 tag_struct!(Coverage {
     1: window,
     2: timeline_window,
-    3: nodes
+    3: nodes,
+    4: expired_window,
 });
 tag_struct!(NodeCoverage {
     1: node,

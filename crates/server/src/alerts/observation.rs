@@ -1,36 +1,61 @@
-//! The requests of one evaluation: the counts and, while the alert fires, the nodes that have its matches.
+//! The requests of one evaluation: the bounds of the counts and, while the alert fires, the nodes that decide its matches.
 
+use super::losses::{Loss, Losses, is_known, list_losses};
 use insitu_client::saved_queries::{Condition, SavedQuery};
 use insitu_client::{Client, add_default_links};
 use insitu_model::aggregate::{AggregateSpec, GroupBy, Row};
-use insitu_model::coverage::{NodeCoverage, NodeStatus};
-use insitu_model::record::{Record, Status, Summary};
+use insitu_model::coverage::GapReason;
+use insitu_model::coverage::caveats::Caveat;
+use insitu_model::record::{Certainty, Line, Record, Status, Summary, Trace};
 use insitu_model::request::{Operation, Options, Request};
 use insitu_protocol::statement::Statement;
+use insitu_protocol::timelines::is_unpaired;
 use insitu_query::time::{Window, to_timestamp};
 use jiff::ZonedDateTime;
 use std::collections::{BTreeMap, BTreeSet};
 
+/// The timelines of this many of the newest matches show which nodes decide a pattern without an event of a step.
+const SAMPLED_TRACE_COUNT: u64 = 200;
+
 /// The values of the fields of `by`.
 pub(crate) type Group = Vec<Option<String>>;
+/// A group without matches may be absent.
+type Counts = BTreeMap<Group, u64>;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Observation {
     pub since: insitu_query::Micros,
     pub until: insitu_query::Micros,
     pub group_names: Vec<String>,
+    pub access_groups: Option<Vec<String>>,
+    /// Without the matches that a loss may have created.
+    pub min_counts: Counts,
+    /// Like `min_counts`, for all groups.
     pub total: u64,
-    /// A group without matches may be absent.
-    pub counts: BTreeMap<Group, u64>,
-    /// Empty, or the counts with the absences that rest on a gap.
-    pub undecided_counts: BTreeMap<Group, u64>,
-    /// No node that can match is missing.
-    pub is_exact: bool,
+    /// With those matches. They are upper bounds, but for `is_inexact`, `has_deleted_logs` and `truncation`.
+    pub max_counts: Counts,
+    /// A node that can match is missing or partial.
+    pub is_inexact: bool,
+    pub has_deleted_logs: bool,
     pub truncation: Option<String>,
+    /// Describes the failed nodes and the deleted logs.
+    pub causes: Vec<String>,
     pub searched_node_count: usize,
-    pub failed_nodes: BTreeMap<String, NodeStatus>,
-    /// The nodes that may have each group's matches, or under the empty group those of any. `None` if that is unknown.
+    pub failed_node_count: usize,
+    pub losses: Losses,
+    /// The loss of a node can move a match to another group.
+    pub is_grouped_by_first_error: bool,
+    /// The nodes that may decide each group's matches, or under the empty group those of any. `None` if that is unknown.
     pub matching_nodes: Option<BTreeMap<Group, BTreeSet<String>>>,
+}
+
+/// What the timelines of the newest matches show.
+#[derive(Default)]
+struct MatchSample {
+    /// Those with an event that decides a match.
+    nodes: BTreeSet<String>,
+    /// A match may be a part of a trace whose pair of IDs is lost.
+    has_unpaired_match: bool,
 }
 
 /// The error says why the query has no result.
@@ -40,40 +65,57 @@ pub(super) async fn observe_query(
     condition: Condition,
 ) -> Result<Observation, String> {
     let (request, statement) = build_request(client, query)?;
-    let (rows, summary) = run_request(client, &request).await?;
+    let (counts, summary) = count_matches(client, &request).await?;
     let mut observation = Observation {
         since: request.window.since,
         until: (summary.coverage.get_end()).unwrap_or_else(insitu_query::time::get_current_time),
         group_names: request.operation.get_group_names(),
-        is_exact: true,
+        min_counts: counts.clone(),
+        total: summary.count.total,
+        max_counts: counts,
+        is_grouped_by_first_error: statement.facts.needs_errors,
         ..Observation::default()
     };
-    observation.add_result(rows, &summary);
-    let has_gap = |node: &NodeCoverage| {
-        (node.status != NodeStatus::Complete && !node.is_retired())
-            || node.status.is_failed()
-            || !node.deleted.is_empty()
-    };
-    if statement.has_absence()
-        && summary.count.possible > 0
-        && summary.coverage.nodes.iter().any(has_gap)
-    {
+    observation.add_caveats(&summary);
+    let has_high_count = (observation.max_counts.values())
+        .any(|count| condition.is_met(*count) != condition.is_met(0));
+    let may_fire = has_high_count && matches!(condition, Condition::Above(_));
+    let may_have_false_matches =
+        summary.count.possible > 0 && summary.list_caveats().iter().any(Caveat::is_loss);
+    let is_refutable = has_negation(&statement) || statement.outlines.tests_spans;
+    let mut sample = Some(MatchSample::default());
+    if query.is_pattern && (may_fire || has_high_count && may_have_false_matches && !is_refutable) {
+        sample = sample_matches(client, &request, &statement, &observation).await;
+    }
+    let may_be_unpaired = sample.as_ref().is_none_or(|it| it.has_unpaired_match);
+    if may_have_false_matches && (is_refutable || may_be_unpaired) {
         let mut certain_request = request.clone();
         certain_request.options.only_certain = true;
-        let (rows, summary) = run_request(client, &certain_request).await?;
-        observation.undecided_counts = std::mem::take(&mut observation.counts);
-        observation.add_result(rows, &summary);
+        let (certain_counts, summary) = count_matches(client, &certain_request).await?;
+        observation.add_caveats(&summary);
+        for (group, count) in &mut observation.min_counts {
+            let certain_count = certain_counts.get(group).copied().unwrap_or(0);
+            *count = match is_refutable {
+                true => certain_count,
+                // Each unpaired match is a request of its own, but may be one of the certain matches.
+                false => certain_count.max(count.saturating_sub(certain_count)),
+            };
+        }
+        observation.total = observation.min_counts.values().sum();
     }
-    if let Condition::Above(bound) = condition
-        && observation.counts.values().any(|count| *count > bound)
-    {
+    if let Some(sample) = sample.filter(|_| may_fire) {
         observation.matching_nodes =
-            find_matching_nodes(client, &request, &statement, &observation).await;
+            find_matching_nodes(client, &request, &statement, &observation, sample).await;
     }
     Ok(observation)
 }
 
-/// The window of a pattern with an absence ends `--settle` ago, since a younger request may still be running.
+fn has_negation(statement: &Statement) -> bool {
+    (statement.get_pattern()).is_some_and(|pattern| pattern.root.has_negation())
+}
+
+/// The window of a pattern with an absence or with `duration<D` ends `--settle` ago, since a younger request may
+/// still be running.
 fn build_request(client: &Client, query: &SavedQuery) -> Result<(Request, Statement), String> {
     let build_at = |now: &ZonedDateTime| {
         query
@@ -83,7 +125,7 @@ fn build_request(client: &Client, query: &SavedQuery) -> Result<(Request, Statem
     let now = ZonedDateTime::now();
     let mut request = build_at(&now)?.request;
     let statement = Statement::parse(&request).map_err(|error| error.to_string())?;
-    if statement.has_absence() {
+    if has_negation(&statement) {
         let end = (now.timestamp().as_microsecond()).saturating_sub(request.options.settle);
         request = build_at(&to_timestamp(end).to_zoned_datetime(now.time_zone().clone()))?.request;
         request.window.until = request.window.until.min(end);
@@ -93,52 +135,137 @@ fn build_request(client: &Client, query: &SavedQuery) -> Result<(Request, Statem
     Ok((request, statement))
 }
 
-async fn run_request(client: &Client, request: &Request) -> Result<(Vec<Row>, Summary), String> {
-    let (mut response, mut rows) = (client.run(request.clone()), Vec::new());
+/// Passes each record but the summary to `add_record`.
+async fn run_request(
+    client: &Client,
+    request: &Request,
+    mut add_record: impl FnMut(Record),
+) -> Result<Summary, String> {
+    let mut response = client.run(request.clone());
     loop {
-        match response
-            .next_record()
-            .await
-            .map_err(|error| error.to_string())?
-        {
-            Some(Record::Row(row)) => rows.push(row),
+        let record = response.next_record().await;
+        match record.map_err(|error| error.to_string())? {
             Some(Record::Summary(summary)) if summary.status == Status::Refused => {
                 return Err(format!("refused: {}", summary.reason.unwrap_or_default()));
             }
-            Some(Record::Summary(summary)) => return Ok((rows, *summary)),
-            Some(_) => {}
+            Some(Record::Summary(summary)) => return Ok(*summary),
+            Some(record) => add_record(record),
             None => return Err("the result has no summary".into()),
         }
     }
 }
 
-impl Observation {
-    /// Takes the counts of a result, and adds its failures.
-    fn add_result(&mut self, rows: Vec<Row>, summary: &Summary) {
-        self.total = summary.count.total;
-        self.counts = match self.group_names.is_empty() {
-            true => BTreeMap::from([(Group::new(), self.total)]),
-            false => rows.into_iter().map(|row| (row.group, row.count)).collect(),
-        };
-        self.is_exact &= summary.count.exact;
-        if summary.status == Status::Truncated {
-            self.truncation = Some(summary.reason.clone().unwrap_or_default());
+async fn count_matches(client: &Client, request: &Request) -> Result<(Counts, Summary), String> {
+    let mut counts = Counts::new();
+    let add_row = |record| {
+        if let Record::Row(Row { group, count, .. }) = record {
+            counts.insert(group, count);
         }
-        let nodes = summary.coverage.nodes.iter();
-        let failed_nodes = nodes.clone().filter(|node| node.status.is_failed());
-        (self.failed_nodes).extend(failed_nodes.map(|node| (node.node.clone(), node.status)));
-        let is_searched =
-            |node: &&NodeCoverage| node.status == NodeStatus::Complete || node.status.is_failed();
-        self.searched_node_count = nodes.filter(is_searched).count();
+    };
+    let summary = run_request(client, request, add_row).await?;
+    if request.operation.get_group_names().is_empty() {
+        counts = Counts::from([(Group::new(), summary.count.total)]);
+    }
+    Ok((counts, summary))
+}
+
+impl Observation {
+    fn add_caveats(&mut self, summary: &Summary) {
+        self.is_inexact |= !summary.count.exact;
+        self.searched_node_count = summary.coverage.count_searched_nodes();
+        for caveat in summary.list_caveats() {
+            let cause = caveat.to_string();
+            match caveat {
+                Caveat::FailedNodes { nodes, .. } => {
+                    self.failed_node_count = self.failed_node_count.max(nodes.len());
+                }
+                Caveat::DeletedLogs { .. } => self.has_deleted_logs = true,
+                Caveat::Refused(reason) | Caveat::Truncated(reason) => {
+                    self.truncation = Some(reason.to_owned());
+                    continue;
+                }
+                Caveat::Estimate(_) | Caveat::InexactCount => {}
+                Caveat::AccessGroups(groups) => {
+                    self.access_groups = Some(groups.to_vec());
+                    continue;
+                }
+            }
+            if !self.causes.contains(&cause) {
+                self.causes.push(cause);
+            }
+        }
+        for (node, losses) in list_losses(&summary.coverage) {
+            let new_losses = losses
+                .into_iter()
+                .filter(|it| !is_known(&self.losses, &node, it));
+            let new_losses = Vec::from_iter(new_losses);
+            self.losses.entry(node).or_default().extend(new_losses);
+        }
+    }
+
+    /// Whether a node has failed between the count and `summary`. It may have had any of the matches.
+    fn has_later_failure(&self, summary: &Summary) -> bool {
+        // These depend on the request's filter and window.
+        let is_failure = |loss: &&Loss| {
+            !matches!(
+                loss,
+                Loss::Deletion(..) | Loss::Gap(GapReason::Ambiguous, _)
+            )
+        };
+        list_losses(&summary.coverage).iter().any(|(node, losses)| {
+            (losses.iter().filter(is_failure)).any(|loss| !is_known(&self.losses, node, loss))
+        })
     }
 }
 
-/// For a pattern, these are the nodes that have an event of any step that is not negated.
+/// `None` if the timelines may lack a node that was counted.
+async fn sample_matches(
+    client: &Client,
+    request: &Request,
+    statement: &Statement,
+    observation: &Observation,
+) -> Option<MatchSample> {
+    let mut request = request.clone();
+    if let Operation::Traces { aggregate, .. } = &mut request.operation {
+        *aggregate = None;
+    }
+    request.options.limit = Some(SAMPLED_TRACE_COUNT);
+    let mut sample = MatchSample::default();
+    let add_trace = |record: Record| {
+        if let Some(trace) = record.as_trace() {
+            sample.add_trace(trace, statement);
+        }
+    };
+    let summary = run_request(client, &request, add_trace).await.ok()?;
+    let has_traces = summary.returned > 0 || summary.status != Status::Truncated;
+    (has_traces && !observation.has_later_failure(&summary)).then_some(sample)
+}
+
+impl MatchSample {
+    fn add_trace(&mut self, trace: &Trace, statement: &Statement) {
+        let events = || trace.events.iter();
+        self.has_unpaired_match |=
+            trace.certainty == Certainty::Possible && events().any(is_unpaired);
+        let has_linked_step = events().any(|it| it.steps != 0 && it.get_trace_name().is_none());
+        let is_pair = |line: &Line| {
+            let count_ids = |ids: &insitu_model::record::LineIds| {
+                ids.others.len() + usize::from(ids.trace.is_some())
+            };
+            line.ids.as_deref().is_some_and(|ids| count_ids(ids) > 1)
+        };
+        let deciding_events = events()
+            .filter(|line| statement.needs_all_events() || (has_linked_step && is_pair(line)));
+        (self.nodes).extend(deciding_events.map(|line| line.key.node.to_string()));
+    }
+}
+
+/// For a pattern, these are the nodes of `sample`, and those that have an event of any step that is not negated.
 async fn find_matching_nodes(
     client: &Client,
     request: &Request,
     statement: &Statement,
     observation: &Observation,
+    sample: MatchSample,
 ) -> Option<BTreeMap<Group, BTreeSet<String>>> {
     let (filter, mut names, window): (String, Vec<String>, Window) = match &request.operation {
         Operation::Stats { filter, .. } => (
@@ -170,18 +297,17 @@ async fn find_matching_nodes(
             ..request.options.clone()
         },
     };
-    let (rows, summary) = run_request(client, &request).await.ok()?;
-    // A node that has failed since the count may have had any of its matches.
-    let mut failed_nodes = summary.coverage.list_failed_nodes().into_iter();
-    if summary.status == Status::Truncated
-        || failed_nodes.any(|node| observation.failed_nodes.get(&node.node) != Some(&node.status))
-    {
+    let (counts, summary) = count_matches(client, &request).await.ok()?;
+    if summary.status == Status::Truncated || observation.has_later_failure(&summary) {
         return None;
     }
     let mut nodes = BTreeMap::<Group, BTreeSet<String>>::new();
-    for mut row in rows {
-        let node = row.group.pop()??;
-        nodes.entry(row.group).or_default().insert(node);
+    if !sample.nodes.is_empty() {
+        nodes.insert(Group::new(), sample.nodes);
+    }
+    for mut group in counts.into_keys() {
+        let node = group.pop()??;
+        nodes.entry(group).or_default().insert(node);
     }
     Some(nodes)
 }

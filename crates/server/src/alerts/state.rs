@@ -1,30 +1,38 @@
 //! Decides from each observation which of a rule's alerts fire. No I/O.
 
+use super::losses::Evidence;
 use super::observation::{Group, Observation};
-use insitu_client::saved_queries::{AlertRule, Condition};
-use insitu_model::coverage::NodeStatus;
+use insitu_client::saved_queries::{AlertRule, Condition, Parameter};
 use insitu_query::Micros;
 use insitu_query::time::{DAY, Window};
+use insitu_trust::includes_groups;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 /// Group values come from logs, so their number has no bound.
 const MAX_FIRING_GROUPS: usize = 1_000;
 /// A `<` condition counts 0 for a group that it has seen within this long.
 const GROUP_MEMORY: Micros = DAY;
-const MAX_KNOWN_GROUPS: usize = 10_000;
-const NAMED_NODE_COUNT: usize = 5;
+/// More than one result has.
+const MAX_KNOWN_GROUPS: usize = 100_000;
 
 #[derive(Default)]
 pub(crate) struct AlertState {
     pub firing: BTreeMap<Group, FiringAlert>,
     pub group_names: Vec<String>,
+    /// Those of the evaluations that the state comes from. `None` if they could read all logs.
+    pub(super) access_groups: Option<Vec<String>>,
     /// Why `InsituCoverage` fires.
     pub problem: Option<String>,
     /// Of the last evaluation that had a result.
     pub last_result: Option<ResultFigures>,
+    /// Of the rule's query.
+    pub(super) parameters: Vec<Parameter>,
     /// When each group last had matches.
-    known_groups: BTreeMap<Group, Micros>,
+    pub(super) known_groups: BTreeMap<Group, Micros>,
+    /// Since when each group has met a `<` condition in the logs that remain, while only deleted logs put that in doubt.
+    pub(super) low_count_starts: BTreeMap<Group, Micros>,
 }
 
 #[derive(Clone, Copy)]
@@ -41,31 +49,57 @@ pub(crate) struct FiringAlert {
     pub confirmed: Micros,
     pub count: u64,
     pub window: Window,
-    /// `None` if any node may have had its matches.
-    matching_nodes: Option<BTreeSet<String>>,
-    /// The count was reached although these had failed in this way.
-    failed_nodes: BTreeMap<String, NodeStatus>,
+    pub(super) evidence: Arc<Evidence>,
 }
 
 impl FiringAlert {
-    /// Those that had its matches, and have failed since.
-    fn list_lost_nodes<'a>(
-        &'a self,
-        observation: &'a Observation,
-    ) -> impl Iterator<Item = &'a String> {
-        let is_lost = |(node, status): &(&String, &NodeStatus)| {
-            self.failed_nodes.get(*node) != Some(*status)
-                && (self.matching_nodes.as_ref()).is_none_or(|nodes| nodes.contains(*node))
-        };
-        observation
-            .failed_nodes
-            .iter()
-            .filter(is_lost)
-            .map(|(node, _)| node)
+    /// Those that decided its matches, and have lost logs since.
+    fn list_lost_nodes<'a>(&self, observation: &'a Observation) -> Vec<&'a String> {
+        (self.evidence).list_lost_nodes(&observation.losses, self.window)
     }
 }
 
+/// Whether a group meets the condition.
+#[derive(Clone, Copy, PartialEq)]
+enum Decision {
+    Met,
+    NotMet,
+    /// What the result lacks may change the answer.
+    Undecided,
+    /// Only deleted logs may change the answer, and those do not return.
+    MetInRemainingLogs,
+}
+
+/// By the group whose nodes it has, and the lost nodes that it keeps. All groups of a pattern have the same nodes.
+type SharedEvidence = BTreeMap<(Group, Vec<String>), Arc<Evidence>>;
+
 impl AlertState {
+    /// Adapts the state to the query's `parameters`. An edit during an outage ends no alert whose groups stay the same.
+    pub fn set_parameters(&mut self, parameters: &[Parameter]) {
+        let has_changed = |is_compared: fn(&str) -> bool| {
+            let is_compared = |(name, _): &&Parameter| is_compared(name);
+            !(self.parameters.iter().filter(is_compared)).eq(parameters.iter().filter(is_compared))
+        };
+        if has_changed(|name| name == "by") {
+            *self = AlertState::default();
+        } else if has_changed(|name| ["query", "nodes", "extract", "key"].contains(&name)) {
+            // The new query may leave out any of them.
+            self.known_groups.clear();
+        }
+        self.parameters = parameters.to_vec();
+    }
+
+    /// Forgets what earlier evaluations have seen, unless `access_groups` include all of theirs.
+    pub fn set_access_groups(&mut self, access_groups: Option<Vec<String>>) {
+        if !includes_groups(access_groups.as_deref(), self.access_groups.as_deref()) {
+            *self = AlertState {
+                parameters: std::mem::take(&mut self.parameters),
+                ..AlertState::default()
+            };
+        }
+        self.access_groups = access_groups;
+    }
+
     /// Returns the problem, if there was none before.
     pub fn apply_result(
         &mut self,
@@ -77,9 +111,13 @@ impl AlertState {
             Ok(observation) => self.apply_observation(rule, &observation, now),
             Err(error) => Some(format!("the query failed: {error}")),
         };
-        (self.firing).retain(|_, alert| now - alert.confirmed < rule.hold);
+        self.remove_expired_alerts(rule, now);
         let previous = std::mem::replace(&mut self.problem, problem);
         self.problem.clone().filter(|_| previous.is_none())
+    }
+
+    pub fn remove_expired_alerts(&mut self, rule: &AlertRule, now: Micros) {
+        (self.firing).retain(|_, alert| now - alert.confirmed < rule.hold);
     }
 
     /// Returns the problem.
@@ -89,41 +127,58 @@ impl AlertState {
         observation: &Observation,
         now: Micros,
     ) -> Option<String> {
-        let (failed_count, node_count) = (
-            observation.failed_nodes.len(),
-            observation.searched_node_count,
-        );
-        let coverage = node_count.saturating_sub(failed_count) as f64 / node_count.max(1) as f64;
+        self.set_access_groups(observation.access_groups.clone());
+        let node_count = observation.searched_node_count;
+        let complete_count = node_count.saturating_sub(observation.failed_node_count);
+        let coverage = complete_count as f64 / node_count.max(1) as f64;
         self.last_result = Some(ResultFigures {
             time: now,
             count: observation.total,
             coverage,
         });
         self.group_names.clone_from(&observation.group_names);
-        if matches!(rule.condition, Condition::Below(_)) {
-            self.remember_groups(observation, now);
-        }
-        let counted_groups = (observation.counts.keys()).chain(observation.undecided_counts.keys());
-        let groups = counted_groups
+        let has_unknown_groups = match rule.condition {
+            Condition::Below(_) => !self.remember_groups(observation, now),
+            Condition::Above(_) => {
+                self.known_groups.clear();
+                false
+            }
+        };
+        let groups = (observation.max_counts.keys())
             .chain(self.firing.keys())
             .chain(self.known_groups.keys());
-        let get_count = |group: &Group| observation.counts.get(group).copied().unwrap_or(0);
+        let get_count = |group: &Group| observation.min_counts.get(group).copied().unwrap_or(0);
         let mut groups = Vec::from_iter(BTreeSet::from_iter(groups).into_iter().cloned());
         groups.sort_by_cached_key(|group| {
             (!self.firing.contains_key(group), Reverse(get_count(group)))
         });
+        let moved_count = self.count_moved_matches(observation);
+        let previous_starts = std::mem::take(&mut self.low_count_starts);
+        let mut shared_evidence = SharedEvidence::new();
         let (mut is_undecided, mut is_over_limit) = (false, false);
         for group in groups {
-            match self.decide_condition(rule.condition, &group, observation) {
-                Some(true)
+            let mut decision = self.decide_condition(rule, &group, observation, moved_count);
+            is_undecided |= !matches!(decision, Decision::Met | Decision::NotMet);
+            if decision == Decision::MetInRemainingLogs {
+                let start = previous_starts.get(&group).copied().unwrap_or(now);
+                self.low_count_starts.insert(group.clone(), start);
+                // By then a single deletion has left the window, so this is retention, which has no end.
+                let length = observation.until.saturating_sub(observation.since);
+                if self.firing.contains_key(&group) || now - start >= rule.hold.max(length.min(DAY))
+                {
+                    decision = Decision::Met;
+                }
+            }
+            match decision {
+                Decision::Met
                     if self.firing.len() >= MAX_FIRING_GROUPS
                         && !self.firing.contains_key(&group) =>
                 {
                     is_over_limit = true
                 }
-                Some(true) => self.confirm_alert(get_count(&group), group, observation, now),
-                Some(false) => drop(self.firing.remove(&group)),
-                None => is_undecided = true,
+                Decision::Met => self.confirm_alert(group, observation, now, &mut shared_evidence),
+                Decision::NotMet => drop(self.firing.remove(&group)),
+                Decision::Undecided | Decision::MetInRemainingLogs => {}
             }
         }
         let cause = match &observation.truncation {
@@ -133,204 +188,119 @@ impl AlertState {
             None if is_over_limit => format!(
                 "over {MAX_FIRING_GROUPS} groups meet the condition, and the others have no alert"
             ),
+            None if has_unknown_groups => format!(
+                "over {MAX_KNOWN_GROUPS} groups had matches within a day, and the others have no alert if their matches end"
+            ),
             None => return None,
         };
-        let names = Vec::from_iter(
-            observation
-                .failed_nodes
-                .keys()
-                .take(NAMED_NODE_COUNT)
-                .map(String::as_str),
-        );
-        Some(match failed_count {
-            0 => cause,
-            _ => format!(
-                "{cause}; {failed_count} of {node_count} nodes are missing or partial, such as {}",
-                names.join(", ")
-            ),
-        })
+        Some([&[cause][..], &observation.causes].concat().join("; "))
     }
 
-    fn remember_groups(&mut self, observation: &Observation, now: Micros) {
+    /// Returns whether the limit has allowed all.
+    fn remember_groups(&mut self, observation: &Observation, now: Micros) -> bool {
         (self.known_groups).retain(|_, last_seen| now - *last_seen < GROUP_MEMORY);
-        for group in observation.counts.keys() {
+        let mut has_all_groups = true;
+        for group in observation.max_counts.keys() {
             if self.known_groups.len() < MAX_KNOWN_GROUPS || self.known_groups.contains_key(group) {
                 self.known_groups.insert(group.clone(), now);
+            } else {
+                has_all_groups = false;
+            }
+        }
+        has_all_groups
+    }
+
+    /// How many matches of the firing alerts may now count in other groups, since the node of their first error is lost.
+    fn count_moved_matches(&self, observation: &Observation) -> u64 {
+        let alerts = self.firing.iter().filter(|(_, alert)| {
+            observation.is_grouped_by_first_error && !alert.list_lost_nodes(observation).is_empty()
+        });
+        let count_lost_matches = |(group, alert): (&Group, &FiringAlert)| {
+            let count = observation.min_counts.get(group).copied().unwrap_or(0);
+            alert.count.saturating_sub(count)
+        };
+        alerts.map(count_lost_matches).sum()
+    }
+
+    fn decide_condition(
+        &self,
+        rule: &AlertRule,
+        group: &Group,
+        observation: &Observation,
+        moved_count: u64,
+    ) -> Decision {
+        let [min_count, max_count] = [&observation.min_counts, &observation.max_counts]
+            .map(|counts| counts.get(group).copied().unwrap_or(0));
+        let (condition, alert) = (rule.condition, self.firing.get(group));
+        let is_truncated = observation.truncation.is_some();
+        match condition {
+            Condition::Above(_) => {
+                let moved_count = if alert.is_some() { 0 } else { moved_count };
+                // Some node of a large fleet is always missing, so only those that decided the alert count.
+                let has_lost_node =
+                    || alert.is_some_and(|alert| !alert.list_lost_nodes(observation).is_empty());
+                if condition.is_met(min_count.saturating_sub(moved_count)) {
+                    Decision::Met
+                } else if condition.is_met(max_count) || is_truncated || has_lost_node() {
+                    Decision::Undecided
+                } else {
+                    Decision::NotMet
+                }
+            }
+            Condition::Below(_) => {
+                let is_known = self.known_groups.contains_key(group)
+                    || observation.max_counts.contains_key(group);
+                if !condition.is_met(min_count) {
+                    Decision::NotMet
+                } else if !condition.is_met(max_count) || is_truncated || observation.is_inexact {
+                    Decision::Undecided
+                } else if !is_known {
+                    Decision::NotMet
+                } else if observation.has_deleted_logs {
+                    Decision::MetInRemainingLogs
+                } else {
+                    Decision::Met
+                }
             }
         }
     }
 
-    /// `None` if what the result lacks may change the answer.
-    fn decide_condition(
-        &self,
-        condition: Condition,
-        group: &Group,
+    fn confirm_alert(
+        &mut self,
+        group: Group,
         observation: &Observation,
-    ) -> Option<bool> {
-        let count = observation.counts.get(group).copied().unwrap_or(0);
-        let max_count = observation
-            .undecided_counts
-            .get(group)
-            .copied()
-            .unwrap_or(count);
-        let is_met = condition.is_met(count);
-        let needs_more_logs = match condition {
-            // A count is a lower bound.
-            Condition::Above(_) if is_met => return Some(true),
-            Condition::Below(_) if !is_met => return Some(false),
-            Condition::Above(_) => (self.firing.get(group))
-                .is_some_and(|alert| alert.list_lost_nodes(observation).next().is_some()),
-            Condition::Below(_)
-                if !self.known_groups.contains_key(group)
-                    && !observation.counts.contains_key(group) =>
-            {
-                return Some(false);
+        now: Micros,
+        shared_evidence: &mut SharedEvidence,
+    ) {
+        let previous = self.firing.get(&group);
+        let lost_nodes = previous.map_or_else(Vec::new, |it| it.list_lost_nodes(observation));
+        let (node_group, nodes) = (observation.matching_nodes.as_ref())
+            .and_then(|nodes| (nodes.get_key_value(&group)).or(nodes.get_key_value(&Group::new())))
+            .unzip();
+        let key = (
+            node_group.cloned().unwrap_or_default(),
+            lost_nodes.iter().copied().cloned().collect(),
+        );
+        let evidence = shared_evidence.entry(key).or_insert_with(|| {
+            let mut evidence = Evidence::new(nodes, &observation.losses);
+            if let Some(previous) = previous.map(|previous| &previous.evidence) {
+                (lost_nodes.iter()).for_each(|node| evidence.keep_lost_node(node, previous));
             }
-            Condition::Below(_) => !observation.is_exact,
-        };
-        let is_decided = !needs_more_logs
-            && observation.truncation.is_none()
-            && condition.is_met(max_count) == is_met;
-        is_decided.then_some(is_met)
-    }
-
-    fn confirm_alert(&mut self, count: u64, group: Group, observation: &Observation, now: Micros) {
-        let matching_nodes = observation.matching_nodes.as_ref();
-        let mut alert = FiringAlert {
-            started: now,
+            Arc::new(evidence)
+        });
+        let alert = FiringAlert {
+            started: previous.map_or(now, |previous| previous.started),
             confirmed: now,
-            count,
+            count: observation.min_counts.get(&group).copied().unwrap_or(0),
             window: Window {
                 since: observation.since,
                 until: observation.until,
             },
-            matching_nodes: matching_nodes
-                .and_then(|nodes| nodes.get(&group).or(nodes.get(&Group::new())).cloned()),
-            failed_nodes: observation.failed_nodes.clone(),
+            evidence: evidence.clone(),
         };
-        if let Some(previous) = self.firing.get(&group) {
-            alert.started = previous.started;
-            for node in previous.list_lost_nodes(observation) {
-                alert.failed_nodes.remove(node);
-                if let Some(nodes) = &mut alert.matching_nodes {
-                    nodes.insert(node.clone());
-                }
-            }
-        }
         self.firing.insert(group, alert);
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use insitu_client::saved_queries::parse_rules;
-    use insitu_query::time::{HOUR, MINUTE};
-
-    fn parse_rule(condition: &str) -> AlertRule {
-        let text = format!("[[query]]\nname = 'q'\nsearch = '*'\nalert.condition = '{condition}'");
-        parse_rules(&text).unwrap().remove(0).alert.unwrap()
-    }
-
-    /// One of 1,000 nodes. Each of `counts` is a group, its count and the node that has the matches.
-    fn observe(
-        counts: &[(&str, u64, &str)],
-        missing_nodes: &[&str],
-    ) -> Result<Observation, String> {
-        let create_group = |name: &str| vec![Some(name.to_owned())];
-        let nodes = counts
-            .iter()
-            .map(|(group, _, node)| (create_group(group), BTreeSet::from([node.to_string()])));
-        Ok(Observation {
-            counts: (counts.iter())
-                .map(|(group, count, _)| (create_group(group), *count))
-                .collect(),
-            is_exact: missing_nodes.is_empty(),
-            searched_node_count: 1_000,
-            failed_nodes: (missing_nodes.iter())
-                .map(|node| (node.to_string(), NodeStatus::Missing))
-                .collect(),
-            matching_nodes: Some(nodes.collect()),
-            ..Observation::default()
-        })
-    }
-
-    /// Each step is a time, its result, the groups that then fire, and whether there is a problem.
-    #[track_caller]
-    fn check_steps(condition: &str, steps: Vec<(Micros, Result<Observation, String>, &str, bool)>) {
-        let (rule, mut state) = (parse_rule(condition), AlertState::default());
-        for (time, result, expected_groups, has_problem) in steps {
-            state.apply_result(&rule, result, time);
-            let groups = String::from_iter(state.firing.keys().flatten().flatten().cloned());
-            assert_eq!(
-                (groups.as_str(), state.problem.is_some()),
-                (expected_groups, has_problem),
-                "at {time}"
-            );
-        }
-    }
-
-    #[test]
-    fn only_a_node_with_its_matches_holds_an_alert() {
-        check_steps(
-            "count > 5",
-            vec![
-                (
-                    0,
-                    observe(&[("x", 9, "a"), ("y", 9, "b"), ("z", 5, "b")], &["c"]),
-                    "xy",
-                    false,
-                ),
-                (1, observe(&[], &["a", "c"]), "x", true),
-                (2, Err("no coordinator".into()), "x", true),
-                (3, observe(&[("x", 9, "b")], &["a"]), "x", false),
-                (4, observe(&[], &["a"]), "x", true),
-                (5, observe(&[], &["c"]), "", false),
-                (6, observe(&[("x", 9, "a")], &[]), "x", false),
-                (59 * MINUTE, observe(&[], &["a"]), "x", true),
-                (2 * HOUR, observe(&[], &["a"]), "", true),
-                (3 * HOUR, observe(&[], &["a"]), "", false),
-            ],
-        );
-    }
-
-    #[test]
-    fn a_low_count_needs_all_nodes_and_a_silent_group_counts_zero() {
-        check_steps(
-            "count < 5",
-            vec![
-                (0, observe(&[("x", 9, "a"), ("y", 9, "b")], &[]), "", false),
-                (1, observe(&[("y", 9, "b")], &["a"]), "", true),
-                (2, observe(&[("y", 9, "b")], &[]), "x", false),
-                (3, observe(&[("y", 9, "b")], &["c"]), "x", true),
-                (
-                    4,
-                    observe(&[("x", 5, "a"), ("y", 9, "b")], &["c"]),
-                    "",
-                    false,
-                ),
-                (5, observe(&[("y", 9, "b")], &[]), "x", false),
-                (2 * DAY, observe(&[("y", 9, "b")], &[]), "", false),
-            ],
-        );
-    }
-
-    #[test]
-    fn absences_that_rest_on_a_gap_neither_fire_nor_resolve() {
-        let observe_undecided = || {
-            observe(&[("x", 9, "a")], &["c"]).map(|observation| Observation {
-                undecided_counts: observation.counts,
-                counts: BTreeMap::new(),
-                ..observation
-            })
-        };
-        check_steps(
-            "count >= 1",
-            vec![
-                (0, observe_undecided(), "", true),
-                (1, observe(&[("x", 9, "a")], &[]), "x", false),
-                (2, observe_undecided(), "x", true),
-            ],
-        );
-    }
-}
+mod tests;

@@ -1,6 +1,6 @@
 //! A timeline as a Jaeger trace. Each event becomes a log record of its span.
 
-use crate::results::describe_coverage;
+use crate::results::describe_caveats;
 use insitu_model::display::EventParser;
 use insitu_model::ndjson::encode_invalid_text;
 use insitu_model::record::{Line, Span, Status, Summary, Trace};
@@ -13,6 +13,7 @@ use std::collections::HashSet;
 /// A name also has the rest of the word at this limit.
 const MAX_OPERATION_NAME_CHARACTERS: usize = 80;
 const UNKNOWN_DURATION_WARNING: &str = "the duration is unknown, since the span has one event that states none; it is drawn up to its caller's next event";
+const INCOMPLETE_TIMELINE_WARNING: &str = "the timeline may lack events";
 
 pub(super) fn convert_trace(trace: &Trace, summary: &Summary) -> Value {
     let mut events_by_span: Vec<Vec<&Line>> = vec![Vec::new(); trace.spans.len()];
@@ -45,19 +46,28 @@ pub(super) fn convert_trace(trace: &Trace, summary: &Summary) -> Value {
             |(id, _)| json!({ "refType": "CHILD_OF", "traceID": trace.trace_id, "spanID": id }),
         );
         let (mut tags, mut warnings) = (list_span_tags(span, &events), Vec::new());
+        // Grafana ignores warnings on the trace, so coverage goes on the root span.
+        if index == 0 {
+            warnings = describe_caveats(summary);
+            let coverage = match warnings.is_empty() {
+                true => format!(
+                    "{0} of {0} nodes complete",
+                    summary.coverage.count_searched_nodes()
+                ),
+                false => warnings.join("; "),
+            };
+            tags.push(create_tag("insitu.status", summary.status));
+            tags.push(create_tag("insitu.coverage", coverage));
+            // These caveats apply to every timeline.
+            let is_explained = summary.status == Status::Partial || summary.groups.is_some();
+            if !trace.is_whole && !is_explained {
+                warnings.push(INCOMPLETE_TIMELINE_WARNING.to_owned());
+            }
+        }
         let duration = span.duration.unwrap_or_else(|| {
             warnings.push(UNKNOWN_DURATION_WARNING.to_owned());
             estimate_duration(span, ancestors.last().map_or(&[], |(_, events)| events))
         });
-        // Grafana ignores warnings on the trace, so coverage goes on the root span.
-        if index == 0 {
-            tags.push(create_tag("insitu.status", summary.status));
-            tags.push(create_tag("insitu.coverage", describe_coverage(summary)));
-            warnings.extend(
-                (summary.status != Status::Complete || summary.groups.is_some())
-                    .then(|| describe_coverage(summary)),
-            );
-        }
         spans.push(json!({
             "traceID": trace.trace_id,
             "spanID": span_id,
@@ -131,37 +141,4 @@ fn convert_event(event: &Line, trace_start: Micros) -> Value {
 
 fn create_tag(key: &str, value: impl Serialize) -> Value {
     json!({ "key": key, "type": "string", "value": value })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use insitu_model::coverage::Coverage;
-    use insitu_query::time::Window;
-
-    #[test]
-    fn coverage_names_the_access_groups_of_a_limited_user() {
-        let summary = Summary {
-            revision: 1,
-            is_final: true,
-            status: Status::Complete,
-            reason: None,
-            retry_after_ms: None,
-            count: Default::default(),
-            returned: 0,
-            notices: Vec::new(),
-            step_counts: Vec::new(),
-            first_seen: None,
-            groups: Some(vec!["web".into()]),
-            coverage: Coverage {
-                window: Window::ALL,
-                timeline_window: None,
-                nodes: Vec::new(),
-            },
-            stats: Default::default(),
-            plan: None,
-            files: Vec::new(),
-        };
-        assert!(describe_coverage(&summary).ends_with("only the access groups web"));
-    }
 }

@@ -52,7 +52,12 @@ pub(super) async fn list_dependencies(
     let is_selected = |name: &String| service.as_ref().is_none_or(|service| service == name);
     let links = records.into_iter().filter_map(|record| match record {
         Record::Edge(edge) if is_selected(&edge.caller) || is_selected(&edge.callee) => {
-            Some(json!({ "parent": edge.caller, "child": edge.callee, "callCount": edge.count }))
+            let mut link =
+                json!({ "parent": edge.caller, "child": edge.callee, "callCount": edge.count });
+            if edge.is_estimated {
+                link["estimated"] = true.into();
+            }
+            Some(link)
         }
         _ => None,
     });

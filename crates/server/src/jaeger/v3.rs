@@ -69,7 +69,7 @@ pub(super) fn create_router() -> Router<Client> {
 async fn get_services(client: State<Client>) -> Result<Json<Value>, V3Error> {
     let Json(answer) = list_services(client).await?;
     Ok(Json(
-        json!({ "services": answer["data"], "errors": answer["errors"] }),
+        json!({ "services": answer["data"], "errors": answer["errors"], "warnings": answer["warnings"] }),
     ))
 }
 
@@ -212,8 +212,9 @@ fn list_resources(trace: &Value, aliases: &Aliases) -> Vec<Value> {
 fn convert_span(span: &Value, trace_id: &str) -> Value {
     let (start, end) = get_time_range(span);
     let mut attributes = convert_tags(&span["tags"]);
-    if let Some(warning) = list_items(&span["warnings"]).first() {
-        let warnings = json!({ "arrayValue": { "values": [{ "stringValue": warning }] } });
+    if let warnings @ [_, ..] = list_items(&span["warnings"]) {
+        let values = warnings.iter().map(|it| json!({ "stringValue": it }));
+        let warnings = json!({ "arrayValue": { "values": Vec::from_iter(values) } });
         attributes.push(json!({ "key": "@jaeger@warnings", "value": warnings }));
     }
     let events = list_items(&span["logs"]).iter().map(|log| {
@@ -251,15 +252,16 @@ fn summarize_trace(trace: &Value, aliases: &Aliases) -> Value {
         json!({ "name": name, "spanCount": failures.len(), "errorSpanCount": error_count })
     });
     // A summary has no field for warnings.
-    let warning = root["warnings"][0]
-        .as_str()
-        .map(|warning| format!(" [{warning}]"));
+    let warnings = list_items(&root["warnings"])
+        .iter()
+        .filter_map(Value::as_str);
+    let warnings = String::from_iter(warnings.map(|warning| format!(" [{warning}]")));
     let name = root["operationName"].as_str().unwrap_or_default();
     let ranges = spans.iter().map(get_time_range);
     json!({
         "traceId": aliases.encode_id(trace),
         "rootServiceName": get_process(trace, root)["serviceName"],
-        "rootOperationName": format!("{name}{}", warning.unwrap_or_default()),
+        "rootOperationName": format!("{name}{warnings}"),
         "minStartTimeUnixNano": format_nanoseconds(ranges.clone().map(|range| range.0).min().unwrap_or(0)),
         "maxEndTimeUnixNano": format_nanoseconds(ranges.map(|range| range.1).max().unwrap_or(0)),
         "spanCount": spans.len(),

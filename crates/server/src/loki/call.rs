@@ -3,7 +3,7 @@
 use super::parameters::Parameters;
 use super::{LokiConfig, LokiError, LokiResult};
 use crate::error::ApiError;
-use crate::results::{collect_records, describe_coverage};
+use crate::results::collect_records;
 use axum::body::Bytes;
 use axum::extract::{FromRequest, Request as HttpRequest};
 use axum::http::StatusCode;
@@ -14,18 +14,20 @@ use insitu_client::Client;
 use insitu_client::arguments::{StatusArguments, parse_parameters};
 use insitu_logql::StreamLabels;
 use insitu_logql::metrics::{GroupedCount, GroupedRows};
-use insitu_model::coverage::NodeStatus;
+use insitu_model::coverage::caveats::Caveat;
 use insitu_model::record::{Record, Status, Summary};
 use insitu_model::request::{Options, Request};
-use insitu_query::time::{Window, format_utc};
+use insitu_query::time::Window;
 use parking_lot::Mutex;
 use serde::Serialize;
+use std::collections::HashSet;
 use std::sync::{Arc, LazyLock};
 
 /// The fields that agents take from the paths of a kubelet's logs.
 const KUBELET_LABELS: [&str; 3] = ["namespace", "pod", "container"];
 /// Grafana sends it with the queries of its alert rules.
 const ALERT_HEADER: &str = "FromAlert";
+const INCOMPLETE_PREFIX: &str = "incomplete result: ";
 
 /// Those of a command without flags, so `$INSITU_STALL_TIMEOUT` applies.
 pub(super) static DEFAULT_OPTIONS: LazyLock<Options> = LazyLock::new(|| {
@@ -114,8 +116,10 @@ impl Call {
         }
         let mut coverage = self.coverage.lock();
         let warnings = list_warnings(&summary);
-        if !has_min_coverage(&summary, self.min_coverage) {
-            coverage.shortfall = Some(warnings.join("; "));
+        if self.has_shortfall(&summary) {
+            let text = warnings.join("; ");
+            let causes = text.strip_prefix(INCOMPLETE_PREFIX).unwrap_or(&text);
+            coverage.shortfall = Some(format!("{INCOMPLETE_PREFIX}{causes}"));
         }
         for warning in warnings {
             if !coverage.warnings.contains(&warning) {
@@ -146,8 +150,37 @@ impl Call {
                 pending.extend(count.add_rows(rows, total, &mut groups)?);
             }
         }
-        self.coverage.lock().has_empty_count |= groups.is_empty();
         Ok(groups)
+    }
+
+    /// See [`CallCoverage::has_empty_count`].
+    pub fn report_empty_count(&self) {
+        self.coverage.lock().has_empty_count = true;
+    }
+
+    /// Whether the result of `summary` is truncated, or has too few nodes without a loss.
+    fn has_shortfall(&self, summary: &Summary) -> bool {
+        let mut lost_nodes = HashSet::new();
+        for caveat in summary.list_caveats() {
+            let nodes = match caveat {
+                Caveat::Refused(_) | Caveat::Truncated(_) => return true,
+                Caveat::FailedNodes { nodes, .. } => nodes,
+                // A panel often reaches past the retention.
+                Caveat::DeletedLogs { nodes, .. } if self.is_for_alert => nodes,
+                Caveat::DeletedLogs { .. }
+                | Caveat::Estimate(_)
+                | Caveat::InexactCount
+                | Caveat::AccessGroups(_) => continue,
+            };
+            // The number of nodes that the result does not list is unknown.
+            if nodes.is_empty() {
+                return true;
+            }
+            lost_nodes.extend(nodes.into_iter().map(|node| &node.node));
+        }
+        let searched_count = summary.coverage.count_searched_nodes();
+        let complete_count = searched_count.saturating_sub(lost_nodes.len());
+        100.0 * (complete_count as f64) < self.min_coverage * searched_count as f64
     }
 
     /// Returns `content` with the warnings. Grafana drops those of a result without series, and its alert rules ignore
@@ -199,39 +232,23 @@ impl Call {
     }
 }
 
-fn has_min_coverage(summary: &Summary, min_coverage: f64) -> bool {
-    let nodes = summary.coverage.nodes.iter();
-    let complete_count = nodes
-        .filter(|node| node.status == NodeStatus::Complete)
-        .count();
-    let searched_count = complete_count + summary.coverage.list_failed_nodes().len();
-    match summary.status {
-        Status::Complete => true,
-        // A partial result without a failed node may lack nodes that its coordinator does not know.
-        Status::Partial if complete_count < searched_count => {
-            100.0 * complete_count as f64 >= min_coverage * searched_count as f64
-        }
-        _ => false,
-    }
-}
-
 /// What the result of `summary` may lack.
 pub(super) fn list_warnings(summary: &Summary) -> Vec<String> {
-    let mut warnings = Vec::new();
-    if summary.status != Status::Complete {
-        warnings.push(format!("incomplete result: {}", describe_coverage(summary)));
-        warnings.extend(summary.notices.iter().cloned());
-    } else if let Some(groups) = &summary.groups {
-        warnings.push(format!("only the access groups {}", groups.join(", ")));
+    let (mut failures, mut warnings) = (Vec::new(), Vec::new());
+    for caveat in summary.list_caveats() {
+        match caveat {
+            Caveat::Refused(_) | Caveat::FailedNodes { .. } | Caveat::Truncated(_) => {
+                failures.push(caveat.to_string());
+            }
+            Caveat::DeletedLogs { .. }
+            | Caveat::Estimate(_)
+            | Caveat::InexactCount
+            | Caveat::AccessGroups(_) => warnings.push(caveat.to_string()),
+        }
     }
-    let deleted = summary.coverage.nodes.iter().flat_map(|node| &node.deleted);
-    let windows = (deleted.filter(|content| content.may_match)).map(|content| content.window);
-    if let Some(window) = windows.reduce(Window::unite) {
-        let window = window.intersect(summary.coverage.window);
-        let [since, until] = [window.since, window.until].map(format_utc);
-        warnings.push(format!(
-            "some logs between {since} and {until} have been deleted"
-        ));
+    if !failures.is_empty() {
+        let failure = format!("{INCOMPLETE_PREFIX}{}", failures.join("; "));
+        warnings.splice(..0, [failure].into_iter().chain(summary.notices.clone()));
     }
     warnings
 }

@@ -41,7 +41,14 @@ impl Serialize for SampleValue {
 
 async fn run_plan(call: &Call, plan: &MetricPlan) -> LokiResult<Value> {
     let counts = (plan.ranges.iter()).map(|range| call.run_count(&range.count, range.window));
-    Ok(plan.evaluate(&try_join_all(counts).await?)?)
+    let matrices = plan.build_matrices(&try_join_all(counts).await?)?;
+    if matrices
+        .iter()
+        .any(|matrix| matrix.values().flatten().all(Option::is_none))
+    {
+        call.report_empty_count();
+    }
+    Ok(plan.evaluate(matrices)?)
 }
 
 pub(super) async fn evaluate_range(call: Call, expression: Expression) -> LokiResult {

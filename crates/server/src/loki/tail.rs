@@ -3,12 +3,12 @@
 use super::call::list_warnings;
 use super::lines::{DEFAULT_LINE_COUNT, EntryTime, Stream, build_search, build_streams};
 use super::{Call, LokiError, LokiResult};
-use crate::results::MAX_NAMED_NODES;
 use axum::extract::ws::rejection::WebSocketUpgradeRejection;
 use axum::extract::ws::{CloseFrame, Message, WebSocket, WebSocketUpgrade, close_code};
 use insitu_client::{CancellationToken, Client, Extension, Query, run_query};
 use insitu_logql::Selection;
 use insitu_logql::syntax::parse_log_query;
+use insitu_model::coverage::caveats::MAX_NAMED_NODES;
 use insitu_model::record::{Progress, Record};
 use insitu_query::time::get_current_time;
 use serde::Serialize;

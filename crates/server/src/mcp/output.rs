@@ -65,12 +65,19 @@ impl ToolOutput {
             }
         }
         let coverage = &summary["coverage"];
-        let status_line = format!(
+        let mut status_line = format!(
             "status: {}; {} of {} nodes are missing or partial",
             summary["status"].as_str().unwrap_or_default(),
             coverage["missing_node_count"],
             coverage["node_count"]
         );
+        // Their messages can have text from logs, so they stay under the label.
+        let caveats = summary["caveats"].as_array().into_iter().flatten();
+        let kinds = caveats.filter_map(|caveat| caveat["kind"].as_str());
+        let kinds = Vec::from_iter(kinds.filter(|kind| *kind != "failed_nodes"));
+        if !kinds.is_empty() {
+            status_line += &format!("; caveats: {}", kinds.join(", "));
+        }
         let content = vec![
             ContentBlock::text(status_line),
             ContentBlock::text(format!("{UNTRUSTED_LABEL}\n{summary}\n{}", self.records)),
@@ -100,11 +107,17 @@ fn summarize_coverage(coverage: &mut Value) {
     coverage["node_count"] = nodes.len().into();
     coverage["missing_node_count"] = nodes.iter().filter(|node| is_missing(node)).count().into();
     nodes.retain(|node| is_missing(node) || node["gaps"].get(0).is_some());
-    nodes.sort_by_key(|node| !is_missing(node));
+    nodes.sort_by_cached_key(|node| (!is_missing(node), find_loss(node).is_none()));
     coverage["nodes_with_gaps_count"] = nodes.len().into();
     nodes.truncate(MAX_LIST_LENGTH);
-    let describe_node = |node: &Value| json!({ "node": node["node"], "status": node["status"], "reason": node["reason"], "services": node["services"], "first_gap": node["gaps"][0] });
+    let describe_node = |node: &Value| json!({ "node": node["node"], "status": node["status"], "reason": node["reason"], "services": node["services"], "first_gap": find_loss(node).unwrap_or(&node["gaps"][0]) });
     coverage["nodes_with_gaps"] = nodes.iter().map(describe_node).collect();
+}
+
+/// The first gap of `node` that is more than the start of a log.
+fn find_loss(node: &Value) -> Option<&Value> {
+    let mut gaps = node["gaps"].as_array()?.iter();
+    gaps.find(|gap| gap["reason"] != "before_oldest_log")
 }
 
 /// Returns whether some string was cut.
@@ -128,7 +141,7 @@ fn shorten_strings(value: &mut Value) -> bool {
 }
 
 /// Keeps the events of a trace that fit half of `max_bytes`, unless all of it fits. Matched events and errors come
-/// first, and then the oldest. The spans go.
+/// first, in turns, and then the oldest. The spans go.
 fn shorten_timeline(trace: &mut Value, max_bytes: usize) -> bool {
     if trace.to_string().len() < max_bytes {
         return false;
@@ -138,9 +151,19 @@ fn shorten_timeline(trace: &mut Value, max_bytes: usize) -> bool {
     };
     let mut indexed_events = Vec::from_iter(events.drain(..).enumerate());
     let event_count = indexed_events.len();
-    indexed_events.sort_by_key(|(_, event)| {
-        event["matched"] != true && !matches!(event["level"].as_str(), Some("error" | "fatal"))
-    });
+    let mut turns = [0, 0];
+    let mut take_turn = |kind: usize| {
+        turns[kind] += 1;
+        (turns[kind], kind)
+    };
+    let mut rank_event = |event: &Value| match event["level"].as_str() {
+        _ if event["first_error"] == true => (1, 1),
+        _ if event["matched"] == true => take_turn(0),
+        Some("error" | "fatal") => take_turn(1),
+        _ => (usize::MAX, 0),
+    };
+    let ranks = Vec::from_iter(indexed_events.iter().map(|(_, event)| rank_event(event)));
+    indexed_events.sort_by_key(|(index, _)| ranks[*index]);
     let mut byte_count = 0;
     indexed_events.retain(|(_, event)| {
         byte_count += event.to_string().len();
@@ -149,7 +172,7 @@ fn shorten_timeline(trace: &mut Value, max_bytes: usize) -> bool {
     indexed_events.sort_by_key(|(index, _)| *index);
     events.extend(indexed_events.into_iter().map(|(_, event)| event));
     trace["omitted_event_count"] = (event_count - events.len()).into();
-    trace["truncated"] = true.into();
+    (trace["truncated"], trace["whole"]) = (true.into(), false.into());
     for list in ["spans", "ids", "shared_events"] {
         trace[list] = Value::Null;
     }

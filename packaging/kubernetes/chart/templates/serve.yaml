@@ -77,6 +77,7 @@ spec:
           {{- end }}
           env:
             - {name: INSITU_CONFIG, value: /etc/insitu/client.toml}
+            - {name: XDG_STATE_HOME, value: /var/lib/insitu}
             - {name: INSITU_TOKEN, valueFrom: {secretKeyRef: {name: insitu-serve, key: token}}}
           volumeMounts:
             - {name: config, mountPath: /etc/insitu, readOnly: true}

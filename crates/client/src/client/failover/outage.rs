@@ -135,6 +135,7 @@ impl Failover {
             coverage: Coverage {
                 window: self.request.window,
                 timeline_window: None,
+                expired_window: None,
                 nodes: self.list_node_names().into_iter().map(build_node).collect(),
             },
             stats: Stats {

@@ -11,7 +11,8 @@ impl Manifest {
     pub fn list_deleted_times(&self) -> Vec<Window> {
         let statement = &self.session.leaf.statement;
         // Any node's event can lengthen a trace, or be the pair that links an event of a negated step.
-        let needs_every_node = self.get_id_presence().has_keyless_events()
+        let has_keyless_events = self.get_id_presence().has_keyless_events();
+        let needs_every_node = has_keyless_events
             || statement
                 .get_pattern()
                 .is_some_and(|pattern| pattern.root.has_duration());
@@ -19,6 +20,8 @@ impl Manifest {
             !state.deleted_times.is_empty()
                 && (needs_every_node || may_refute_absence(statement, node))
         });
+        let margin = self.session.get_request().options.margin;
+        let pair_times = self.list_deleted_windows().filter(|_| has_keyless_events);
         normalize_times(
             states
                 .flat_map(|(state, _)| match &state.deleted_step_times {
@@ -26,6 +29,7 @@ impl Manifest {
                     _ => state.deleted_times.clone(),
                 })
                 .chain(self.list_terminated_times(needs_every_node))
+                .chain(pair_times.map(|window| window.widen(margin, margin)))
                 .collect(),
         )
     }
@@ -35,14 +39,25 @@ impl Manifest {
         let options = &self.session.get_request().options;
         let skew = (options.clock_skew).unwrap_or(self.session.resources.config.clock_skew);
         let reach = options.lookback.max(skew);
+        let windows = (self.list_deleted_windows()).map(|window| window.widen(reach, reach));
+        normalize_times(windows.filter(|window| window.overlaps(extent)).collect())
+    }
+
+    /// Whether a deleted log may have had the pair of a request ID whose events lie in `extent`.
+    pub fn may_lack_pair(&self, extent: Window) -> bool {
+        let margin = self.session.get_request().options.margin;
+        let extent = extent.widen(margin, margin);
+        (self.list_deleted_windows()).any(|window| window.overlaps(extent))
+    }
+
+    /// Those of all holes, other deleted logs and terminated nodes, whatever the query's filters.
+    fn list_deleted_windows(&self) -> impl Iterator<Item = Window> {
         let windows = self.nodes.iter().flat_map(|state| {
             let gaps = state.gaps.iter().chain(&state.earlier_gaps);
             let holes = gaps.filter(|gap| is_hole(gap)).map(|gap| gap.window);
             holes.chain(state.deleted.iter().map(|content| content.window))
         });
-        let windows = windows.chain(self.roster_gaps.list_windows());
-        let windows = windows.map(|window| window.widen(reach, reach));
-        normalize_times(windows.filter(|window| window.overlaps(extent)).collect())
+        windows.chain(self.roster_gaps.list_windows())
     }
 
     /// Forgets the deleted content outside `window`, which has all events of the result.

@@ -21,7 +21,7 @@ pub(super) struct RosterGaps {
     /// Each with the time of its logs.
     terminated: Vec<(Node, DeletedContent)>,
     /// The time in which nodes may have had logs whose records have expired, if the query reads any of it.
-    expired_window: Option<Window>,
+    pub expired_window: Option<Window>,
     /// Why the result may lack a node that it does not list, or lines of one that it has counted.
     pub doubt: Option<String>,
 }

@@ -95,6 +95,7 @@ fn build_row_coverage(pass: &Pass<'_>) -> Coverage {
                 content.window = widen_window(content.window);
             }
         }
+        coverage.expired_window = coverage.expired_window.map(widen_window);
     }
     coverage
 }

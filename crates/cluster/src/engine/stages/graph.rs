@@ -35,6 +35,7 @@ pub(super) async fn build_graph(pass: &mut Pass<'_>) {
     let sample = selections.key.sample;
     let page = finish_count(pass, pattern, selections, page).page;
     if page.unknown_parent_count > 0 {
+        pass.summary.count.exact = false;
         pass.summary.notices.push(format!(
             "no logged parent ID (`fields.parent_span_id`) names the caller of {} of the spans; each counts as an inferred call of the span \
              that contains it in time, if there is one, so an edge may be missing or too low",

@@ -272,11 +272,10 @@ fn plan_presence(
         .get_aggregate()
         .and_then(|spec| spec.step);
     let estimate = pass.context.early_revisions.lock().estimate;
-    // Whether an absence is certain then depends on each tuple's node and time, which a set lacks.
-    let needs_times = pattern.steps.iter().any(|step| step.is_negated) && {
-        let matcher = build_matcher(pass, selections.key.since, None);
-        matcher.clocks.has_lagging_clock() || !matcher.deleted_times.is_empty()
-    };
+    // Whether an absence or an unpaired request is certain then depends on each tuple's node and time, which a set lacks.
+    let needs_times = !pass.manifest.list_deleted_times().is_empty()
+        || (pattern.steps.iter().any(|step| step.is_negated)
+            && (build_matcher(pass, selections.key.since, None).clocks).has_lagging_clock());
     let case = PresenceCase {
         shuffle,
         tuple_count: selections.count_tuples(),

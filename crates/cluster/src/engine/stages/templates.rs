@@ -5,7 +5,7 @@ use super::template_examples::emit_with_examples;
 use crate::engine::pass::Pass;
 use crate::operators::count_templates::CountTemplates;
 use insitu_model::causes::templates::{TemplateRow, TemplateStats};
-use insitu_model::coverage::{Coverage, GapReason, NodeCoverage};
+use insitu_model::coverage::{Coverage, NodeCoverage};
 use insitu_protocol::runtime::{JobKind, run_blocking};
 use insitu_query::Micros;
 use insitu_query::time::Window;
@@ -52,11 +52,8 @@ pub(super) async fn list_templates(
         until,
         ..pass.request.window
     });
-    let describe_node =
-        |node: &NodeCoverage| format!("the earlier logs of {} are not covered", node.node);
-    let doubt = before.and_then(|before| find_failed_node(&coverage, before).map(describe_node));
-    let deletion =
-        before.and_then(|before| find_deleted_stream(&coverage, before).map(describe_node));
+    let doubt = before.and_then(|before| describe_gap(&coverage, before));
+    let deletion = before.and_then(|before| describe_deleted_stream(&coverage, before));
     let lacks_evidence = |stats: &TemplateStats| {
         before.is_some_and(|before| {
             deletion.is_some()
@@ -110,21 +107,32 @@ pub(super) async fn list_templates(
     }
 }
 
-/// A node that may have had any template in `before`, since it has a gap there.
-fn find_failed_node(coverage: &Coverage, before: Window) -> Option<&NodeCoverage> {
-    coverage.list_failed_nodes().into_iter().find(|node| {
-        (node.gaps.iter())
-            .any(|gap| gap.reason != GapReason::BeforeOldestLog && gap.window.overlaps(before))
-    })
+fn describe_node(node: &NodeCoverage) -> String {
+    format!("the earlier logs of {} are not covered", node.node)
 }
 
-/// A node that has lost a whole stream of `before`, whose successor's routine templates would all look new.
-fn find_deleted_stream(coverage: &Coverage, before: Window) -> Option<&NodeCoverage> {
-    coverage.nodes.iter().find(|node| {
-        // The oldest end of a stream that remains is like any other start of a log.
+/// Names a node that may have had any template in `before`, since it has a gap there.
+fn describe_gap(coverage: &Coverage, before: Window) -> Option<String> {
+    let has_gap = |node: &&NodeCoverage| {
+        let losses = node.gaps.iter().filter(|gap| gap.is_loss());
+        let mut windows = losses
+            .map(|gap| gap.window)
+            .chain(node.list_deleted_windows());
+        windows.any(|window| window.overlaps(before))
+    };
+    let mut nodes = (coverage.list_failed_nodes().into_iter()).chain(&coverage.nodes);
+    nodes.find(has_gap).map(describe_node)
+}
+
+/// Names a node that has lost a whole stream of `before`, whose successor's routine templates would all look new.
+fn describe_deleted_stream(coverage: &Coverage, before: Window) -> Option<String> {
+    let node = coverage.nodes.iter().find(|node| {
         let is_remaining =
             |path: &Option<String>| path.is_some() && node.gaps.iter().any(|gap| gap.path == *path);
         (node.deleted.iter())
             .any(|content| content.window.overlaps(before) && !is_remaining(&content.path))
-    })
+    });
+    let expired_window = coverage.expired_window.filter(|it| it.overlaps(before));
+    (node.map(describe_node))
+        .or(expired_window.map(|_| "the earlier logs of terminated nodes are not covered".into()))
 }

@@ -12,6 +12,7 @@ use crate::operators::measure_traces::MeasureTraces;
 use crate::operators::sample_trace::SampleTrace;
 use insitu_join::links::{LinkGraph, Member};
 use insitu_join::{TraceEvent, Verdict, Winner, find_match_with_any_duration};
+use insitu_model::record::Certainty;
 use insitu_model::request::Operation;
 use insitu_protocol::ResumeCursor;
 use insitu_protocol::runtime::{JobKind, run_blocking};
@@ -82,8 +83,9 @@ pub(super) async fn look_up_trace(pass: &mut Pass<'_>, trace_id: &str) {
         false => fetch.fetch_page(&winners, None).await,
     };
     let has_lines = reply.output.byte_count > 0;
-    (winners.iter_mut())
-        .for_each(|winner| winner.verdict = get_lookup_verdict(reply.output.is_unpaired));
+    let extent = reply.output.extent.unwrap_or(Window::ALL);
+    let verdict = get_lookup_verdict(fetch.pass, reply.output.is_unpaired, extent);
+    (winners.iter_mut()).for_each(|winner| winner.verdict = verdict);
     exclude_distant_gaps(
         fetch.pass,
         reply.output.extent.filter(|_| !reply.output.is_oversized),
@@ -99,8 +101,9 @@ pub(super) async fn look_up_trace(pass: &mut Pass<'_>, trace_id: &str) {
 }
 
 /// A trace that is named by a request ID would be replaced by a pair that a gap hides.
-fn get_lookup_verdict(is_unpaired: bool) -> Verdict {
+fn get_lookup_verdict(pass: &Pass<'_>, is_unpaired: bool, extent: Window) -> Verdict {
     match is_unpaired {
+        true if pass.manifest.may_lack_pair(extent) => Verdict::Possible,
         true => Verdict::CertainIfCovered,
         false => Verdict::Certain,
     }
@@ -119,13 +122,13 @@ fn exclude_distant_gaps(pass: &mut Pass<'_>, extent: Option<Window>) {
 fn set_lookup_total(pass: &mut Pass<'_>, winners: &[Winner], has_own_lines: bool) {
     pass.set_total(winners.len().max(usize::from(has_own_lines)) as u64);
     pass.manifest.freeze_certainty();
-    if pass.manifest.has_tuple_gaps() {
-        let possible = winners
-            .iter()
-            .filter(|winner| winner.verdict != Verdict::Certain);
-        pass.summary.count.possible = possible.count() as u64;
-        pass.summary.count.certain -= pass.summary.count.possible;
-    }
+    let is_covered = !pass.manifest.has_tuple_gaps();
+    let certainties = winners
+        .iter()
+        .map(|it| it.verdict.get_certainty(is_covered));
+    let possible = certainties.filter(|certainty| *certainty == Certainty::Possible);
+    pass.summary.count.possible = possible.count() as u64;
+    pass.summary.count.certain -= pass.summary.count.possible;
     pass.summary.count.exact = pass.summary.truncation.is_none() && !pass.manifest.has_fetch_gaps();
     pass.manifest.freeze_count();
 }
@@ -298,7 +301,11 @@ impl Fetch<'_, '_> {
                 let size = sizes.get(&winner.fingerprint)?;
                 Some(Winner {
                     match_time: size.last_time?,
-                    verdict: get_lookup_verdict(size.is_unpaired),
+                    verdict: get_lookup_verdict(
+                        self.pass,
+                        size.is_unpaired,
+                        Window::at(size.last_time?),
+                    ),
                     ..*winner
                 })
             }));
