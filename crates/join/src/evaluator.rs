@@ -17,7 +17,8 @@ use insitu_query::time::Window;
 use insitu_query::{Micros, Resolution};
 
 /// Why a trace that is named by a request ID is only possible while there is a gap.
-pub const UNPAIRED_REASON: &str = "a missing or partial node may link this request ID to a trace";
+pub const UNPAIRED_REASON: &str =
+    "a missing or partial node, or a deleted log, may link this request ID to a trace";
 
 /// In increasing order of certainty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,7 +52,7 @@ pub struct MatchContext<'a> {
     pub settled_until: Micros,
     /// A node is known to be missing or partial, so no absence is certain, and none excludes a trace.
     pub has_gaps: bool,
-    /// Ascending and disjoint. A deleted log may have refuted an absence in a trace whose steps overlap one of them.
+    /// Ascending and disjoint. A deleted log may have refuted an absence, or had a pair, in a trace whose steps overlap one of them.
     pub deleted_times: &'a [Window],
     pub clocks: &'a Clocks,
     pub copies: CopyEvidence<'a>,
@@ -125,6 +126,8 @@ pub(crate) enum Outcome {
     Certain,
     Absence,
     UnpairedRequest,
+    /// Like the last, in a time of which a log has been deleted.
+    DeletedLogPair,
     UncoveredAbsence,
     UnsettledAbsence,
     DeletedLogAbsence,
@@ -176,7 +179,7 @@ impl Outcome {
             Outcome::Absence | Outcome::UncoveredAbsence => {
                 "a node is missing or partial in the range of a negated step".into()
             }
-            Outcome::UnpairedRequest => UNPAIRED_REASON.into(),
+            Outcome::UnpairedRequest | Outcome::DeletedLogPair => UNPAIRED_REASON.into(),
             Outcome::UnsettledAbsence => {
                 "newer than --settle, so a negated step may still occur".into()
             }
@@ -245,16 +248,6 @@ fn describe_pair(first: &TraceEvent, second: &TraceEvent, clocks: &Clocks) -> St
         );
     }
     reason
-}
-
-fn has_absence(expression: &Expression) -> bool {
-    match expression {
-        Expression::Sequence(_) | Expression::MinDuration(_) => false,
-        Expression::And(left, right) | Expression::Or(left, right) => {
-            has_absence(left) || has_absence(right)
-        }
-        Expression::AndNot(..) => true,
-    }
 }
 
 pub(crate) struct Evaluator<'a> {
@@ -348,7 +341,10 @@ impl<'a> Evaluator<'a> {
         if outcome == Outcome::Certain
             && (self.has_unpaired_duration || events.iter().any(|event| event.is_unpaired))
         {
-            return Some((Outcome::UnpairedRequest, match_time));
+            return Some(match self.overlaps_deleted_time(events) {
+                true => (Outcome::DeletedLogPair, match_time),
+                false => (Outcome::UnpairedRequest, match_time),
+            });
         }
         Some((outcome, match_time))
     }
@@ -427,7 +423,7 @@ impl<'a> Evaluator<'a> {
         needs_group: bool,
     ) -> Option<(Outcome, Micros)> {
         let match_time = self.find_match_time(events)?;
-        let is_provable = !needs_group && !has_absence(&self.context.pattern.root);
+        let is_provable = !needs_group && !self.context.pattern.root.has_negation();
         let proven = self
             .evaluate_with_doubt(events)
             .filter(|found| is_provable && found.0.get_verdict() != Verdict::Possible);

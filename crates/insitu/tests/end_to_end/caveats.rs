@@ -210,11 +210,16 @@ impl Fleet {
             let max_count = match command {
                 "traces" if query.contains("not") || query.contains('<') => 0,
                 "traces" | "graph" => 12,
-                "trace" => u64::from(!ndjson.starts_with(r#"{"type":"trace","trace_id":"request-"#)),
+                "trace" => {
+                    u64::from(!ndjson.starts_with(r#"{"type":"trace","trace_id":"request-"#))
+                }
                 _ => 36,
             };
             let certain_count = summary["count"]["certain"].as_u64().unwrap();
-            assert!(certain_count <= max_count, "{command} {query}: {certain_count}");
+            assert!(
+                certain_count <= max_count,
+                "{command} {query}: {certain_count}"
+            );
             let csv = run("csv");
             let text = String::from_utf8(csv.stdout).unwrap() + &csv.stderr;
             let caveat = "PARTIAL|were deleted";
