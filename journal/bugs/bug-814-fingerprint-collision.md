@@ -26,4 +26,4 @@ counted traces is the scan that the index exists to avoid. The risk grows with t
 
 Sixteen more bits are worth adding with the next change of the tuples' format. Until then, docs/promises.md states the bound.
 
-**Test.** `keys_with_one_fingerprint_are_one_trace` constructs a collision for a known seed.
+**Test.** `known_issue_814_keys_with_one_fingerprint_are_two_traces` constructs a collision for a known seed, and is expected to fail.

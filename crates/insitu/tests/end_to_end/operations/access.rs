@@ -400,8 +400,8 @@ async fn a_restarted_node_does_not_serve_an_ended_query_again() {
     installation.expect_audit_line("c", "refusals", "already ended");
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn query_that_ran_at_a_restart_is_not_served_again() {
+/// Restarts a node during a query, calls `during_outage` while it is down, and sends it that query again.
+async fn assert_restart_serves_no_query_again(during_outage: fn(&Installation)) {
     let mut installation = Installation::start(&["a", "b", "c"]);
     let search = RunningSearch::start(&mut installation, "node:b").await;
     let message = search.redirect_call(0);
@@ -413,12 +413,28 @@ async fn query_that_ran_at_a_restart_is_not_served_again() {
     while channel.receiver.receive().await.unwrap().unwrap().len() <= MAX_REFUSAL_BYTES {}
     installation.stop_agent("c");
     drop(search);
+    during_outage(&installation);
     installation.start_agent("c");
     let reply = send_as_node(&installation, "a", "c", message).await;
     assert!(
         reply.len() <= MAX_REFUSAL_BYTES,
         "a restarted node serves a query again"
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn query_that_ran_at_a_restart_is_not_served_again() {
+    assert_restart_serves_no_query_again(|_| {}).await;
+}
+
+/// The record of served queries is not synced, so a power loss can discard it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a restarted node serves a query again")]
+async fn known_issue_418_query_is_not_served_again_after_a_power_loss() {
+    assert_restart_serves_no_query_again(|installation| {
+        std::fs::remove_file(installation.get_path("c/state/used-queries")).unwrap();
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
