@@ -47,12 +47,12 @@ def read_bugs() -> list[Bug]:
     ]
 
 
-def find_expected_failures() -> dict[str, Path]:
-    """Returns the path of each Rust test `known_issue_…` and each JavaScript test `known issue…`, by its name."""
+def find_expected_failures() -> set[str]:
+    """Returns the names of the Rust tests `known_issue_…` and the JavaScript tests `known issue…`."""
     crates = REPOSITORY_DIRECTORY / "crates"
     paths = [*crates.glob("*/src/**/*.rs"), *crates.glob("*/tests/**/*.rs"), *crates.glob("*/tests/**/*.js")]
     return {
-        match[1] or match[2]: path
+        match[1] or match[2]
         for path in paths
         for match in re.finditer(r'fn (known_issue_\w+)|"(known issue[^"]*)"', path.read_text())
     }

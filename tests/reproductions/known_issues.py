@@ -1,14 +1,13 @@
 """Writes the last section of the repository's README.md from bugs/AREA.toml."""
 
-from pathlib import Path
 from string import ascii_lowercase
 
-from bug_list import REPOSITORY_DIRECTORY, SUITE_DIRECTORY, Bug, find_expected_failures, read_bugs
+from bug_list import REPOSITORY_DIRECTORY, Bug, read_bugs
 
 HEADING = "## Known issues\n"
 INTRODUCTION = """
-One line for each open bug, worst first. Its number links to a test that is expected to fail, which
-[`tests/reproductions/run`](tests/reproductions/README.md) or `cargo test known_issue` runs.
+One line for each open bug, worst first. It ends with a test that is expected to fail: `tests/reproductions/run -k NUMBER`
+runs a script or a case, and `cargo test NAME` a `known_issue_…` test.
 """
 GROUP_HEADINGS = {
     (
@@ -24,27 +23,20 @@ GROUP_HEADINGS = {
 }
 
 
-def find_test_path(bug: Bug, test_paths: dict[str, Path]) -> Path | None:
-    for name in bug.scripts:
-        return SUITE_DIRECTORY / (name if name.startswith("cases/") else f"scripts/{name.split()[0]}")
-    return next((test_paths[name] for name in bug.tests), None)
-
-
-def format_bug(bug: Bug, test_paths: dict[str, Path]) -> str:
-    path = find_test_path(bug, test_paths)
-    if path is None:
-        return f"- {bug.number} ({bug.area}): {bug.title}. *No test: {bug.untested}.*\n"
-    return f"- [{bug.number}]({path.relative_to(REPOSITORY_DIRECTORY)}) ({bug.area}): {bug.title}.\n"
+def format_bug(bug: Bug) -> str:
+    """The line has no link to the test, since the package has the README without the tests."""
+    test_names = [*bug.scripts, *bug.tests]
+    test = f"`{test_names[0]}`" if test_names else f"*No test: {bug.untested}.*"
+    return f"- **{bug.number}** ({bug.area}): {bug.title}. {test}\n"
 
 
 def format_section(bugs: list[Bug]) -> str:
-    test_paths = find_expected_failures()
     section = HEADING + INTRODUCTION
     for (state, priority), heading in GROUP_HEADINGS.items():
         group = [bug for bug in bugs if bug.state == state and priority in (None, bug.priority)]
         if group:
             group.sort(key=lambda bug: (bug.priority, bug.area, int(bug.number.rstrip(ascii_lowercase))))
-            section += f"\n### {heading}\n\n" + "".join(format_bug(bug, test_paths) for bug in group)
+            section += f"\n### {heading}\n\n" + "".join(format_bug(bug) for bug in group)
     return section
 
 

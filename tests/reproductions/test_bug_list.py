@@ -17,7 +17,7 @@ def test_each_open_bug_has_a_test_or_a_reason():
 
 
 def test_expected_failures_are_those_of_the_open_bugs():
-    assert {name for bug in BUGS if bug.is_open for name in bug.tests} == set(find_expected_failures())
+    assert {name for bug in BUGS if bug.is_open for name in bug.tests} == find_expected_failures()
 
 
 def test_each_script_and_case_belongs_to_a_bug():
