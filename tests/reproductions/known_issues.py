@@ -6,8 +6,8 @@ from bug_list import REPOSITORY_DIRECTORY, Bug, read_bugs
 
 HEADING = "## Known issues\n"
 INTRODUCTION = """
-One line for each open bug, worst first. It ends with a test that is expected to fail: `tests/reproductions/run -k NUMBER`
-runs a script or a case, and `cargo test NAME` a `known_issue_…` test.
+One line for each open bug, worst first. It ends with a test that is expected to fail:
+`tests/reproductions/run -k NUMBER` runs a script or a case, and `cargo test NAME` a `known_issue_…` test.
 """
 GROUP_HEADINGS = {
     (
