@@ -34,6 +34,8 @@ and hide lines silently. The median of the peers' clocks shows a node's own step
 So pongs carry the monotonic clock with the process's ID, and each hop converts the start to its own. The conversion takes the upper bound, so an error keeps lines. A route outside the grid has no measurement.
 The node then assumes that the clocks agree, and reports the age that this gives. If that is negative, or above the coordinator's own, by more than `clock_skew`, the node has an `ambiguous` gap.
 
+That upper bound was wrong after a pause of the caller's machine, and now only decides whether to ask the caller: see [bug 1801](../bugs/bug-1801-paused-machine-hides-lines.md).
+
 A coordinator of 0.3.0 makes no such check. I first left its queries alone, and a real mixed fleet gave the old wrong count as `complete`. The node now reports a gap there.
 
 A resumed query reopens its first snapshot, so the late range is saved beside the bounds. A node without those bounds counts its delay from the first start. A follower gets no cut, since its cursors would pass the hidden lines.

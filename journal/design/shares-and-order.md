@@ -29,7 +29,7 @@ The cost: no revisions, and the earlier period needs all its groups, so it is `t
 | **The nodes keep the oldest keys, and read the oldest blocks first** | One snapshot, and the time of a search |
 
 Context is merged newest first, so with `-C` the client reverses a result of at most 1,000 matches. The resumption checks all assume a descending cursor. So another coordinator starts again,
-and the client skips what it has and compares a digest of each node's keys. A first version claimed a range for a lost node up to its last returned line, which the oracle refused, since the range overlapped the gap.
+and the client skips what it has and compares a digest of each node's keys. A first version claimed a range for a lost node up to its last returned line, which the oracle refused, since the range overlapped the gap. That restart missed deleted logs, and is [replaced by a cursor](../bugs/bug-1451-reversed-export-restarts.md).
 
 ## `--from`
 

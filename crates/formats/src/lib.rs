@@ -72,6 +72,7 @@ pub use skeleton::{Skeleton, Variability};
 pub use structured::delimited::Columns;
 pub use structured::journal_json::may_have_byte_array;
 pub use time::clock::{MAX_DAYS_BACK, ReadState, YearStart};
+pub use time::journal_queue::JournalQueue;
 pub use time::resolution::{Resolution, TimeBounds};
 pub use time::suffix::find_abbreviation_offset;
 pub use undecided::{Alternative, Aspects, Reading};

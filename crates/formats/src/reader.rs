@@ -11,9 +11,10 @@ use crate::framing::line::{Line, decode_text, trim_line};
 use crate::framing::{message_lines, stack_trace};
 use crate::skeleton::{Effort, SkeletonCache};
 use crate::structured::delimited::Columns;
-use crate::structured::{journal_json, json, otlp};
+use crate::structured::{journal, journal_json, json, otlp};
 use crate::time::clock::{Clock, ReadState};
 use crate::time::layout::TimeLayout;
+use crate::time::resolution::Resolution;
 use crate::time::syslog_time::compare_syslog_time;
 use crate::{Event, Format, Micros, Skeleton, TimeSource, parse};
 use bumpalo::Bump;
@@ -447,8 +448,11 @@ fn emit_event(
     {
         compare_syslog_time(record, text, clock, own);
     }
-    let (time, resolution, time_source) =
+    let (time, mut resolution, time_source) =
         message_lines::advance_clock(record, text, format, clock, own, layout);
+    if record.format == LineFormat::Journal && resolution == Resolution::Microsecond {
+        resolution = journal::find_queue(record).map_or(resolution, Resolution::Queued);
+    }
     let (canonical, fields) = (&record.canonical, record.get_fields());
     visit(&Event {
         frame: location.frame.range.clone(),

@@ -3,6 +3,7 @@
 pub mod clock;
 pub mod fast;
 mod forms;
+pub mod journal_queue;
 pub mod layout;
 mod repeated_hour;
 pub mod resolution;

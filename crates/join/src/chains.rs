@@ -89,12 +89,12 @@ pub(crate) fn find_chain(
 }
 
 fn is_one_file(first: &TraceEvent, second: &TraceEvent) -> bool {
-    (first.node, first.stream) == (second.node, second.stream)
+    (first.node, first.get_queue()) == (second.node, second.get_queue())
 }
 
 fn is_monotonic(events: &[TraceEvent]) -> bool {
     let mut events = events.to_vec();
-    events.sort_unstable_by_key(|event| (event.node, event.stream, event.position));
+    events.sort_unstable_by_key(|event| (event.node, event.get_queue(), event.position));
     (events.array_windows())
         .all(|[first, second]| !is_one_file(first, second) || first.time <= second.time)
 }

@@ -28,6 +28,16 @@ impl TraceEvent {
         self.steps >> step & 1 == 1
     }
 
+    /// Among the events of a node, `position` orders those with equal results: the stream, and the queue in a journal.
+    #[inline(always)]
+    pub(crate) fn get_queue(&self) -> u64 {
+        let socket = match self.resolution {
+            Resolution::Queued(queue) => queue.get_socket(),
+            _ => 0,
+        };
+        u64::from(self.stream) << u16::BITS | u64::from(socket)
+    }
+
     /// The first microsecond that the timestamp can stand for.
     pub(crate) fn get_start(&self) -> Micros {
         self.time.saturating_sub(self.resolution.get_max_lead())
@@ -126,7 +136,7 @@ const MIN_STEP_WIDTH: Micros = 1_000_000;
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ResolvedEvent {
     node: u32,
-    stream: u32,
+    queue: u64,
     position: u64,
     time: Micros,
     /// The first and the last microsecond that the timestamp can stand for.
@@ -173,7 +183,6 @@ impl Clocks {
         let TraceEvent {
             time,
             node,
-            stream,
             position,
             resolution,
             ..
@@ -189,7 +198,7 @@ impl Clocks {
         });
         ResolvedEvent {
             node,
-            stream,
+            queue: event.get_queue(),
             position,
             time,
             logged: (start, end),
@@ -230,7 +239,7 @@ impl Clocks {
         let Elapsed { worst, best } = self.get_elapsed(first, second);
         let (min, max, is_in_file_order) = match test.is_ordered {
             false => (-test.max_distance, test.max_distance, true),
-            true if (first.node, first.stream) != (second.node, second.stream) => {
+            true if (first.node, first.queue) != (second.node, second.queue) => {
                 (0, test.max_distance, true)
             }
             true => (

@@ -241,7 +241,9 @@ fn describe_pair(first: &TraceEvent, second: &TraceEvent, clocks: &Clocks) -> St
         .any(|event| matches!(event.resolution, Resolution::Undated(_)))
     {
         reason += ", and an event has no timestamp of its own";
-    } else if resolution > Resolution::Microsecond {
+    } else if first.node == second.node && matches!(resolution, Resolution::Queued(_)) {
+        reason += ", and journald may have received an entry late";
+    } else if resolution.get_unit() > Resolution::Microsecond {
         reason += &format!(
             ", timestamp resolution {} ms",
             to_milliseconds(resolution.as_micros())

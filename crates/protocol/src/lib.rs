@@ -42,7 +42,7 @@ pub use features::{
     BASE_LEVEL, BUNDLE_LEVEL, CALLS_LEVEL, CANDIDATE_LEVEL, LATE_LINES_LEVEL, LEASE_LEVEL,
     describe_outdated_agent, get_required_level,
 };
-pub use features::{FEATURE_LEVEL, FeatureLevel};
+pub use features::{FEATURE_LEVEL, FeatureLevel, QUERY_AGE_LEVEL};
 pub use frames::{Frame, FrameHeader, FrameKind, MAX_TEXT_FRAME_BYTES};
 pub use gossip::Gossip;
 pub use inventory::{InventoryVersion, get_region_label};

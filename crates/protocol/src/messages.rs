@@ -330,12 +330,15 @@ pub struct Start {
     pub clock_offset: Option<ClockOffset>,
     /// When the query started, on the sender's monotonic clock. `None` if some node on the route has not measured its caller's.
     pub start_uptime: Option<Uptime>,
+    /// The time on that clock by which the query had certainly started. A sender with it answers [`ToCaller::NeedAge`].
+    pub latest_start: Option<Micros>,
 }
 tag_struct!(Start {
     1: signed_query,
     2: parameters,
     3: clock_offset,
-    4: start_uptime
+    4: start_uptime,
+    5: latest_start
 });
 
 /// A time on the monotonic clock of one process, which no step of its system clock moves.
@@ -402,13 +405,16 @@ pub enum ToCallee {
     End(End),
     /// The caller has memory for the update of the last [`ToCaller::Offer`].
     Accept,
+    /// Answers [`ToCaller::NeedAge`]: at least this time has passed since the query's start.
+    Age(Micros),
 }
 tag_enum!(ToCallee {
     1: Call(value),
     2: Poll,
     3: Inventory(value),
     4: End(value),
-    5: Accept
+    5: Accept,
+    6: Age(value)
 });
 
 /// Ends a query, with what its coordinator has learned about the nodes.
@@ -441,6 +447,8 @@ pub enum ToCaller {
     Reached(NodeIndex),
     /// Like [`ToCaller::NeedInventory`], for the changes of a roster after this serial number.
     NeedUpdate(u64),
+    /// The query seems to have reached the callee late. Only for a caller that has sent [`Start::latest_start`].
+    NeedAge,
 }
 tag_enum!(ToCaller {
     1: Heartbeat,
@@ -451,6 +459,7 @@ tag_enum!(ToCaller {
     6: Offer(value),
     7: NeedUpdate(value),
     8: Reached(value),
+    9: NeedAge,
 });
 
 pub struct Ping {

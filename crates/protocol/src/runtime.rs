@@ -8,7 +8,7 @@ use insitu_query::Micros;
 use nix::time::{ClockId, clock_gettime};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, LazyLock};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 use tokio::sync::oneshot;
 
 /// Timers are tokio's, which a simulation can pause.
@@ -18,6 +18,9 @@ pub trait Runtime: Send + Sync {
 
     /// The ID of the machine's boot, and the time since then, which no step of the wall clock changes.
     fn get_boot_time(&self) -> Option<(&str, Micros)>;
+
+    /// A clock without steps, from any origin. It can stand still while the machine is paused.
+    fn get_monotonic_time(&self) -> Micros;
 
     fn get_random(&self) -> u64;
 
@@ -60,6 +63,11 @@ impl Runtime for SystemRuntime {
             LazyLock::new(|| std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok());
         let time = clock_gettime(ClockId::CLOCK_BOOTTIME).ok()?;
         Some((BOOT_ID.as_deref()?, to_micros(time.into())))
+    }
+
+    fn get_monotonic_time(&self) -> Micros {
+        static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+        to_micros(ORIGIN.elapsed())
     }
 
     fn get_random(&self) -> u64 {

@@ -18,5 +18,6 @@ pub mod time;
 pub mod words;
 
 pub use insitu_formats::{
-    Level, Micros, RecordSummary, Resolution, TimeBounds, fingerprint_trace_id, normalize_trace_id,
+    JournalQueue, Level, Micros, RecordSummary, Resolution, TimeBounds, fingerprint_trace_id,
+    normalize_trace_id,
 };

@@ -9,7 +9,6 @@ mod received_lines;
 mod records;
 mod returned_lines;
 mod returned_traces;
-mod reversed_lines;
 mod summary;
 mod timelines;
 mod versions;

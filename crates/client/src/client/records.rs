@@ -3,10 +3,9 @@
 use super::best_revision::BestRevision;
 use super::returned_lines::{PrecedingCounts, ReturnedLines};
 use super::returned_traces::{ResumeCheck, ReturnedTraces};
-use super::reversed_lines::{LineDigests, ReversedLines};
 use super::summary::{TimelineNotes, amend_summary};
 use insitu_model::coverage::GapReason;
-use insitu_model::record::{LineKey, Record, Status, Summary, Trace};
+use insitu_model::record::{LineKey, Record, Status, Summary, Trace, compare_results};
 use insitu_model::request::{Operation, Request};
 use insitu_protocol::statement::has_revisions;
 use insitu_protocol::{FileLength, Losses, MatchRange, Resume, ResumeCursor};
@@ -20,7 +19,6 @@ pub(super) struct ReturnedRecords {
     pub resume: Option<Resume>,
     returned_lines: ReturnedLines,
     returned_traces: ReturnedTraces,
-    reversed_lines: ReversedLines,
     notes: TimelineNotes,
     revision_count: u32,
     best_revision: BestRevision,
@@ -35,7 +33,6 @@ pub(super) struct BufferedRecords {
     pub file_lengths: Vec<(String, Vec<FileLength>)>,
     resume_check: ResumeCheck,
     preceding_counts: PrecedingCounts,
-    line_digests: LineDigests,
     has_records: bool,
     /// That of the earlier attempts' records, once this one `has_records`.
     first_cursor: Option<ResumeCursor>,
@@ -48,16 +45,10 @@ impl ReturnedRecords {
             resume: None,
             returned_lines: ReturnedLines::default(),
             returned_traces: ReturnedTraces::default(),
-            reversed_lines: ReversedLines::default(),
             notes: TimelineNotes::default(),
             revision_count: 0,
             best_revision: BestRevision::default(),
         }
-    }
-
-    /// Whether the user has a record that no later revision replaces.
-    pub fn has_lasting_record(&self) -> bool {
-        self.resume.is_some() || self.reversed_lines.count > 0
     }
 
     /// Notes those of the `matches` before the cursor that the user lacks.
@@ -102,18 +93,9 @@ impl ReturnedRecords {
         mut records: Vec<Record>,
         buffered: &mut BufferedRecords,
     ) -> Vec<Record> {
-        let reversed_context = match request.operation {
-            Operation::Search { context, .. } if request.options.is_reversed => Some(context),
-            _ => None,
-        };
-        if reversed_context == Some(0) && !has_revisions(request) {
-            let limit = request.options.limit.unwrap_or(u64::MAX);
-            return (self.reversed_lines).accept_records(
-                records,
-                limit,
-                &mut buffered.line_digests,
-            );
-        }
+        // Context is merged newest first.
+        let needs_sorting = request.options.is_reversed
+            && matches!(request.operation, Operation::Search { context: 1.., .. });
         if !std::mem::replace(&mut buffered.has_records, true) {
             buffered.first_cursor = self.resume.as_ref().map(|resume| resume.cursor.clone());
             match self.resume {
@@ -124,7 +106,7 @@ impl ReturnedRecords {
                 }
             }
         }
-        let is_streamed = !has_revisions(request) && reversed_context.is_none();
+        let is_streamed = !has_revisions(request) && !needs_sorting;
         if is_streamed {
             if let Some(ResumeCursor::Line(cursor)) = &buffered.first_cursor
                 && (buffered.lost.gaps.iter()).any(|(_, gap)| gap.reason == GapReason::Gone)
@@ -137,7 +119,7 @@ impl ReturnedRecords {
             Some(Record::Summary(_)) => {
                 records.splice(..0, std::mem::take(&mut buffered.records));
                 if let Some((Record::Summary(summary), others)) = records.split_last_mut() {
-                    if reversed_context.is_some() {
+                    if needs_sorting {
                         others.sort_by_cached_key(|record| {
                             record.as_line().map(|line| line.key.clone())
                         });
@@ -243,6 +225,6 @@ fn choose_later_cursor(request: &Request, left: ResumeCursor, right: ResumeCurso
                 trace_id: other_id,
             },
         ) => (request.options).compare_traces((*match_time, trace_id), (*other_time, other_id)),
-        _ => right.cmp(left),
+        _ => compare_results(left, right, request.options.is_reversed),
     })
 }

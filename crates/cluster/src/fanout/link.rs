@@ -146,6 +146,10 @@ impl Exchange {
                 let message = ToCallee::Inventory(host.export_inventory(serial));
                 wire.writer.send(&message).await?;
             }
+            Some(ToCaller::NeedAge) => {
+                let message = ToCallee::Age(host.measure_min_query_age());
+                wire.writer.send(&message).await?;
+            }
             Some(ToCaller::Frame(header)) => self.frame_header = Some(header),
             Some(ToCaller::Refusal(reason)) => return Err(reason),
             Some(ToCaller::Offer(byte_count)) => self.offered_bytes = Some(byte_count),

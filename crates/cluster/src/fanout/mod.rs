@@ -77,6 +77,9 @@ pub(crate) trait Host: Send + Sync {
 
     fn get_route_checker(&self) -> Arc<dyn RouteChecker>;
 
+    /// A lower bound of the time since the query's start.
+    fn measure_min_query_age(&self) -> insitu_query::Micros;
+
     /// For a node with inventory `serial`.
     fn export_inventory(&self, serial: u64) -> Bytes;
 

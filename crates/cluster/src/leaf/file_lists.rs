@@ -108,13 +108,14 @@ impl Leaf {
             false => HashSet::new(),
         };
         // The timeline of a match behind the cursor can have newer events.
-        let max_needed_time = match &resume.cursor {
-            ResumeCursor::Line(key) => key.time,
-            ResumeCursor::Trace { .. } => Micros::MAX,
+        let is_needed = |times: Window| match &resume.cursor {
+            ResumeCursor::Line(key) if self.request.options.is_reversed => times.until > key.time,
+            ResumeCursor::Line(key) => times.since <= key.time,
+            ResumeCursor::Trace { .. } => true,
         };
         let is_lost = |file: &&SnapshotFile| {
             let is_shorter = |length: &Option<u64>| length.is_some() && *length < file.length;
-            file.window.since <= max_needed_time
+            is_needed(file.window)
                 && (lengths.get(&file.generation).is_none_or(is_shorter)
                     || separated.contains(&file.generation))
         };

@@ -10,7 +10,7 @@ use insitu_query::Micros;
 use insitu_query::time::Window;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-const OUTDATED_CALLER_DETAIL: &str = "the query reached the node late through an agent of 0.3.0, so it has the \
+const OUTDATED_CALLER_DETAIL: &str = "the query reached the node late through an agent of an earlier release, so it has the \
     lines that were written meanwhile; upgrade all agents, or use `--until now`";
 
 impl Leaf {
@@ -19,14 +19,9 @@ impl Leaf {
         (self.request.options.clock_skew.unwrap_or(0)).max(self.resources.config.clock_skew)
     }
 
-    /// The time since the coordinator started the query. Without a measurement, the clocks are assumed to agree.
+    /// The time since the coordinator started the query.
     pub fn measure_query_age(&self) -> Micros {
-        match self.start.start_uptime {
-            Some(start) => (self.resources.uptimes.get_uptime().time).saturating_sub(start.time),
-            None => {
-                (self.resources.runtime.get_time()).saturating_sub(self.start.parameters.started)
-            }
-        }
+        self.resources.estimate_query_age(&self.start)
     }
 
     /// See [`insitu_protocol::LeafReport::query_age`].
@@ -86,7 +81,7 @@ impl Leaf {
         })
     }
 
-    /// Ends `report` where the late lines start. An agent of 0.3.0 on the route keeps the coordinator from checking the
+    /// Ends `report` where the late lines start. An agent of an earlier release on the route cannot state the
     /// query's age, so they then stay, and are a gap.
     pub(super) fn report_late_lines(&self, report: &mut SnapshotReport) {
         let Some(late_lines) = self.get_late_lines() else {

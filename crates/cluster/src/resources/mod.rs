@@ -40,6 +40,7 @@ use insitu_model::store::LogStore;
 use insitu_protocol::runtime::{JobKind, run_blocking};
 use insitu_protocol::runtime::{Runtime, run_until};
 use insitu_protocol::{NodeIndex, Wire, WireError};
+use insitu_query::Micros;
 use insitu_transport::Network;
 use insitu_trust::{Inventory, Verifier};
 use parking_lot::{Mutex, MutexGuard};
@@ -85,6 +86,14 @@ pub(crate) struct Resources {
 }
 
 impl Resources {
+    /// The time since a coordinator started the query. Without a measurement, the clocks are assumed to agree.
+    pub fn estimate_query_age(&self, start: &insitu_protocol::Start) -> Micros {
+        match start.start_uptime {
+            Some(uptime) => self.uptimes.get_uptime().time.saturating_sub(uptime.time),
+            None => (self.runtime.get_time()).saturating_sub(start.parameters.started),
+        }
+    }
+
     pub fn new(
         runtime: Arc<dyn Runtime>,
         config: AgentConfig,
@@ -110,7 +119,7 @@ impl Resources {
             leases: Leases::default(),
             routes: Routes::default(),
             topology: Mutex::default(),
-            uptimes: uptimes::Uptimes::new(membership.instance_id),
+            uptimes: uptimes::Uptimes::new(membership.instance_id, runtime.clone()),
             membership,
             services: services::Services::default(),
             tuple_history: tuple_history::TupleHistory::default(),

@@ -3,6 +3,7 @@
 use super::agent::Agent;
 use super::incomplete_nodes::describe_incomplete_nodes;
 use super::local_call::{LocalEvent, run_call_with_early_frames};
+use super::query_age::{confirm_start, receive_answer};
 use crate::fanout::{RelayKind, Tree, merge_updates};
 use crate::liveness::Contact;
 use crate::operators::{decode_task, is_pulled};
@@ -32,6 +33,7 @@ const IDLE_MARGIN: Duration = Duration::from_secs(5);
 /// An output of this size leaves only once the caller has memory for it, since all its callees may answer at once.
 const MIN_OFFERED_BYTES: usize = 256 << 10;
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(10);
+const AGE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) async fn serve_caller(agent: &Agent, caller: &str, mut open: Open, mut wire: Wire) {
     let Agent {
@@ -60,12 +62,17 @@ pub(super) async fn serve_caller(agent: &Agent, caller: &str, mut open: Open, mu
     let may_make_first_call = attachment.is_none();
     let attachment = match (attachment, open.start.take()) {
         (Some(attachment), _) => Ok(attachment),
-        (None, Some(start)) => open_session(agent, caller, &open, start, &mut wire)
-            .await
-            .map_err(|refusal| {
+        (None, Some(mut start)) => {
+            let confirmation = confirm_start(resources, &mut start, &mut wire);
+            let Ok(Ok(())) = timeout(AGE_TIMEOUT, confirmation).await else {
+                return;
+            };
+            let session = open_session(agent, caller, &open, start, &mut wire).await;
+            session.map_err(|refusal| {
                 resources.record_refusal(caller, &refusal.cause);
                 refusal.reason
-            }),
+            })
+        }
         // This agent has restarted since the first round, and the snapshot is gone.
         (None, None) => Err(GapReason::Unreachable),
     };
@@ -160,14 +167,9 @@ async fn request_inventory(wire: &mut Wire, own_serial: u64) -> Result<Bytes, Wi
         false => ToCaller::NeedInventory,
     };
     wire.writer.send(&request).await?;
-    loop {
-        match wire.reader.receive().await? {
-            ToCallee::Inventory(signed) => return Ok(signed),
-            ToCallee::Poll => wire.writer.send(&ToCaller::Heartbeat).await?,
-            ToCallee::Call(_) | ToCallee::End(_) | ToCallee::Accept => {
-                return Err(WireError::Closed);
-            }
-        }
+    match receive_answer(wire).await? {
+        ToCallee::Inventory(signed) => Ok(signed),
+        _ => Err(WireError::Closed),
     }
 }
 
@@ -253,7 +255,7 @@ impl Callee<'_> {
                     self.session.finish(end);
                     return None;
                 }
-                ToCallee::Inventory(_) => {}
+                ToCallee::Inventory(_) | ToCallee::Age(_) => {}
             }
         }
     }

@@ -287,6 +287,8 @@ async fn start_session(
     let excludes_late_lines = resources.config.feature_level >= LATE_LINES_LEVEL
         && has_open_window(request, started.saturating_add(resources.config.clock_skew));
     let start_uptime = excludes_late_lines.then(|| resources.uptimes.get_uptime());
+    let latest_start = (start_uptime.map(|uptime| uptime.time))
+        .filter(|_| resources.config.feature_level >= insitu_protocol::QUERY_AGE_LEVEL);
     let parameters = Parameters {
         coordinator: find_node(&inventory, &resources.config.node).unwrap_or(NodeIndex::MAX),
         inventory: version,
@@ -317,6 +319,7 @@ async fn start_session(
             parameters,
             clock_offset,
             start_uptime,
+            latest_start,
         },
         Some(interrupt),
         Access::new_coordinator(secret, parameters.coordinator),

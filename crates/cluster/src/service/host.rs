@@ -13,6 +13,7 @@ use insitu_model::coverage::GapReason;
 use insitu_protocol::timeouts::IDLE_TRANSFER_TIMEOUT;
 use insitu_protocol::watch::Lease;
 use insitu_protocol::{Call, Delegation, Hello, LEASE_LEVEL, NodeIndex, Open, ToCallee, Wire};
+use insitu_query::Micros;
 use insitu_trust::Node;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -52,6 +53,11 @@ impl Host for Session {
 
     fn get_route_checker(&self) -> Arc<dyn RouteChecker> {
         self.resources.clone()
+    }
+
+    fn measure_min_query_age(&self) -> Micros {
+        let now = self.resources.uptimes.get_uptime().time;
+        (self.start.latest_start).map_or(0, |start| now.saturating_sub(start))
     }
 
     fn export_inventory(&self, serial: u64) -> Bytes {

@@ -9,6 +9,7 @@ mod incomplete_nodes;
 mod inventory_exchange;
 mod local_call;
 mod pings;
+mod query_age;
 mod route_checks;
 
 pub use embedded::run_embedded_agent;

@@ -467,11 +467,12 @@ async fn exchange_ping<'a>(
     drop(resources.sample_own_clock());
     let sent_instant = Instant::now();
     let sent = resources.runtime.get_time();
+    let sent_uptime = resources.uptimes.get_uptime().time;
     wire.writer.send(&ping).await?;
     let pong: Pong = wire.reader.receive().await?;
     let received = resources.runtime.get_time();
     if let Some(uptime) = pong.uptime {
-        resources.uptimes.add_sample(name, uptime);
+        resources.uptimes.add_sample(name, sent_uptime, uptime);
     }
     resources.routes.record_answer(peer);
     resources

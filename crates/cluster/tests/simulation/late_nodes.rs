@@ -7,8 +7,9 @@ use crate::store::Event;
 use insitu_cluster::Limits;
 use insitu_model::aggregate::AggregateSpec;
 use insitu_model::coverage::GapReason;
-use insitu_model::record::Status;
+use insitu_model::record::{Record, Status};
 use insitu_model::request::{Operation, Request};
+use insitu_protocol::runtime::{Runtime, to_duration};
 use insitu_query::Micros;
 use insitu_query::time::{MILLISECOND, SECOND};
 use rand::rngs::StdRng;
@@ -125,8 +126,69 @@ fn measured_clock_that_is_far_off_loses_no_line() {
     }
 }
 
+/// Bug 1801. The paused machine is the coordinator, a relay or a leaf, and its wall clock may stay behind too.
 #[test]
-fn clock_that_is_neither_measured_nor_plausible_is_an_ambiguous_gap() {
+fn paused_machine_hides_no_line_that_was_on_disk() {
+    for seed in 0..48 {
+        simulate(async {
+            let mut rng = StdRng::seed_from_u64(seed);
+            let node_count = [3, 70][rng.random_range(0..2)];
+            let fleet = create_fleet(seed, &vec![0; node_count]);
+            let fleet = fleet.start_agents().await;
+            let node = [0, rng.random_range(0..node_count)][rng.random_range(0..2)];
+            let pause = rng.random_range(600..8_000) * MILLISECOND;
+            let process = fleet.get_process(node);
+            fleet.set_fault(node, Fault::Pause, true);
+            sleep(to_duration(pause)).await;
+            *process.monotonic_lag.lock() += pause;
+            if rng.random_bool(0.3) {
+                *process.clock_offset.lock() -= pause;
+            }
+            fleet.set_fault(node, Fault::Pause, false);
+            sleep(Duration::from_millis(rng.random_range(0..18_000))).await;
+            // A long first round keeps the coordinator from telling a wrong age by its own timer.
+            let reader = (node + 1) % node_count;
+            let latency = Duration::from_secs(rng.random_range(0..2) * 5);
+            *fleet.get_process(reader).store_latency.lock() += latency;
+            let mut request = open_window(build_search_request("error", None));
+            request.options.timeout = 600 * SECOND;
+            let start = fleet.get_process(reader).get_time();
+            let answer = fleet.run_query(0, &request).await;
+            let mut line_counts = vec![0; node_count];
+            for record in &answer.records {
+                if let Record::Line(line) = record {
+                    line_counts[line.key.node["node-".len()..].parse::<usize>().unwrap()] += 1;
+                }
+            }
+            let min_count = (start - START_TIME) / PERIOD + Micros::from(EARLIER_TRACE_COUNT);
+            // The simulated store of the paused machine shows its lines by its own wall clock.
+            line_counts.remove(node);
+            assert!(
+                line_counts.iter().all(|&count| count >= min_count),
+                "seed {seed}: {line_counts:?} against {min_count}"
+            );
+        });
+    }
+}
+
+#[test]
+fn late_node_has_a_gap_if_its_caller_cannot_state_the_age() {
+    for (pause_seconds, is_complete) in [(0, true), (5, false)] {
+        simulate(async {
+            let mut fleet = create_fleet(1, &[0, 0, 0]);
+            fleet.nodes[0].feature_level = insitu_protocol::QUERY_AGE_LEVEL - 1;
+            let fleet = fleet.start_agents().await;
+            let request = open_window(build_search_request("error", None));
+            let pause = Duration::from_secs(pause_seconds);
+            let answer = run_with_fault(&fleet, &request, (2, Fault::Pause), pause).await;
+            assert_eq!(answer.summary.status == Status::Complete, is_complete);
+            assert!(answer.list_losses().iter().all(|loss| loss.0 == 2));
+        });
+    }
+}
+
+#[test]
+fn unmeasured_clock_loses_no_line_and_is_an_ambiguous_gap_if_it_is_far_behind() {
     for offset in [5 * SECOND, -5 * SECOND, 300 * MILLISECOND] {
         simulate(async {
             let fleet = create_fleet(1, &[0, 0, offset])
@@ -136,8 +198,10 @@ fn clock_that_is_neither_measured_nor_plausible_is_an_ambiguous_gap() {
                 .run_query(0, &open_window(build_search_request("error", None)))
                 .await;
             let expected =
-                Vec::from_iter((offset.abs() > CLOCK_SKEW).then_some((2, GapReason::Ambiguous)));
+                Vec::from_iter((offset < -CLOCK_SKEW).then_some((2, GapReason::Ambiguous)));
             assert_eq!(answer.list_losses(), expected);
+            let expected_count = 3 * u64::from(EARLIER_TRACE_COUNT);
+            assert_eq!(answer.summary.count.total, expected_count, "{offset}");
         });
     }
 }

@@ -90,6 +90,8 @@ pub struct Process {
     pub cpu_time: Arc<Mutex<Option<Duration>>>,
     epoch: Instant,
     pub clock_offset: Mutex<Micros>,
+    /// For how long the monotonic clock has stood still.
+    pub monotonic_lag: Mutex<Micros>,
     rng: Mutex<StdRng>,
 }
 
@@ -112,6 +114,7 @@ impl Process {
             cpu_time: Arc::default(),
             epoch,
             clock_offset: Mutex::new(clock_offset),
+            monotonic_lag: Mutex::default(),
             rng: Mutex::new(StdRng::seed_from_u64(seed)),
         })
     }
@@ -124,6 +127,10 @@ impl Runtime for Process {
 
     fn get_boot_time(&self) -> Option<(&str, Micros)> {
         Some(("simulated", self.epoch.elapsed().as_micros() as Micros))
+    }
+
+    fn get_monotonic_time(&self) -> Micros {
+        self.epoch.elapsed().as_micros() as Micros - *self.monotonic_lag.lock()
     }
 
     fn get_random(&self) -> u64 {

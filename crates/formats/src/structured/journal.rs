@@ -1,8 +1,8 @@
 //! An entry of `journalctl --output=export`: one `NAME=value` line per field.
 
-use crate::LineFormat;
 use crate::fields::record::Record;
-use crate::scan::find_any;
+use crate::scan::{find_any, parse_decimal};
+use crate::{JournalQueue, LineFormat, Micros};
 
 /// Whether `line` is the first of an entry.
 #[inline]
@@ -19,6 +19,20 @@ pub fn add_entry<'a>(record: &mut Record<'a>, mut text: &'a [u8]) {
         text = rest.get(1..).unwrap_or_default();
     }
     record.add_column(text);
+}
+
+/// The queue of the entry in `record`, in either format. `None` if the entry names no transport.
+#[inline(never)]
+pub fn find_queue(record: &Record<'_>) -> Option<JournalQueue> {
+    let find_value = |name: &[u8]| record.find_field(name).map(|field| field.value);
+    let find_time = |name: &[u8]| Micros::try_from(parse_decimal(find_value(name)?)?).ok();
+    let receipt_delay = find_time(b"_SOURCE_REALTIME_TIMESTAMP")
+        .map(|time| find_time(b"__REALTIME_TIMESTAMP").unwrap_or(time) - time);
+    Some(JournalQueue::new(
+        find_value(b"_TRANSPORT")?,
+        find_value(b"_STREAM_ID").unwrap_or_default(),
+        receipt_delay,
+    ))
 }
 
 /// The name and value of the first field, and the text from its last newline on. A value with control

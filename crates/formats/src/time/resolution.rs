@@ -1,6 +1,6 @@
 //! How exactly an event's time is known.
 
-use crate::Micros;
+use crate::{JournalQueue, Micros};
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
 
@@ -14,6 +14,8 @@ pub enum Resolution {
     /// The event has no timestamp. Its time is an earlier event's, as in each line of a Rails request after `Started`,
     /// or a write time.
     Undated(TimeBounds),
+    /// A microsecond, of an entry of the journal. File order holds only among the entries of its queue.
+    Queued(JournalQueue),
 }
 
 /// The resolution of the time that an event without a timestamp takes, and how far from that interval it can lie.
@@ -78,7 +80,7 @@ impl Resolution {
         Resolution::Undated(TimeBounds(unit << (2 * CLASS_BITS) | classes))
     }
 
-    /// The resolution of the time itself, which is never [`Resolution::Undated`].
+    /// The resolution of the time itself, without bounds or a queue.
     #[inline]
     pub fn get_unit(self) -> Resolution {
         match self {
@@ -87,8 +89,24 @@ impl Resolution {
                 1 => Resolution::Millisecond,
                 _ => Resolution::Second,
             },
+            Resolution::Queued(_) => Resolution::Microsecond,
             unit => unit,
         }
+    }
+
+    /// The bits of its [`JournalQueue`], or 0.
+    #[inline]
+    pub fn get_queue_bits(self) -> u16 {
+        match self {
+            Resolution::Queued(queue) => queue.get_bits(),
+            _ => 0,
+        }
+    }
+
+    /// The inverse of [`Resolution::get_queue_bits`], for a microsecond.
+    #[inline]
+    pub fn from_queue_bits(bits: u16) -> Resolution {
+        JournalQueue::from_bits(bits).map_or(Resolution::Microsecond, Resolution::Queued)
     }
 
     #[inline]
@@ -103,6 +121,7 @@ impl Resolution {
             Resolution::Undated(TimeBounds(bits)) => {
                 get_class_distance(bits >> CLASS_BITS & MAX_CLASS)
             }
+            Resolution::Queued(queue) => queue.get_max_lead(),
             _ => 0,
         }
     }
@@ -114,6 +133,7 @@ impl Resolution {
             Resolution::Undated(TimeBounds(bits)) => {
                 self.as_micros() + get_class_distance(bits & MAX_CLASS ^ INHERITED_CLASS)
             }
+            Resolution::Queued(queue) => 1 + queue.get_max_delay(),
             _ => self.as_micros(),
         }
     }
@@ -137,6 +157,7 @@ impl Ord for Resolution {
                 matches!(resolution, Resolution::Undated(_)),
                 resolution.get_max_delay(),
                 resolution.get_max_lead(),
+                resolution.get_queue_bits(),
             )
         };
         get_key(self).cmp(&get_key(other))

@@ -226,6 +226,49 @@ fn a_trace_has_the_events_of_a_journal_and_of_a_plain_file() {
     }
 }
 
+/// Bug 1701. journald reads its sockets in turn, so each failure can precede its retry in the file.
+#[test]
+fn file_position_orders_only_the_entries_of_one_socket() {
+    const TRACE_COUNT: u64 = 30;
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let Some(journald) = start_journald(logs.path(), "") else {
+        return;
+    };
+    let mut output = journald.open_output("checkout").unwrap();
+    for number in 1..=TRACE_COUNT {
+        let trace = format!("trace_id={number:08x}5e41aa07c3d94b1f8e6a2c70");
+        for word in ["item", "item", "item", "item", "charging", "retry"] {
+            let message = format!("{word} {trace}");
+            (journald.send_entry(&[("MESSAGE", message.as_bytes())])).unwrap();
+        }
+        let text = format!("ERROR failed {trace}\nINFO answered {trace}\n");
+        output.write_all(text.as_bytes()).unwrap();
+    }
+    journald.run_action("--sync").unwrap();
+    let cluster = start_cluster(logs.path());
+    for _ in ["scanned or indexed", "indexed"] {
+        // A ranking evaluates the pattern on outlines.
+        for order in ["--limit=50", "--sort=duration"] {
+            let count = |pattern| {
+                let arguments = ["traces", pattern, "--since=1h", order];
+                let count = cluster.client.run_ndjson(&arguments).unwrap().summary.count;
+                (count.total, count.certain)
+            };
+            assert_eq!(count("{retry} then {failed}").0, TRACE_COUNT);
+            assert_eq!(count("{failed} then {retry}").1, 0);
+            for [pattern, reverse] in [
+                ["{charging} then {retry}", "{retry} then {charging}"],
+                ["{failed} then {answered}", "{answered} then {failed}"],
+            ] {
+                assert_eq!(count(pattern), (TRACE_COUNT, TRACE_COUNT));
+                assert_eq!(count(reverse), (0, 0));
+            }
+        }
+        cluster.client.wait_until_indexed().unwrap();
+    }
+}
+
 #[test]
 fn damage_and_an_unknown_format_are_gaps() {
     let _machine = share_machine();

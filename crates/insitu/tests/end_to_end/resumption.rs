@@ -81,7 +81,10 @@ impl Logs {
             let needs_bounds = |argument: &String| argument == "traces" || argument == "-C";
             if query.to_ndjson_arguments().iter().any(needs_bounds) {
                 wait_for_snapshot_bounds(&cluster);
-            } else if query.clone().with_limit(None).to_string() == build_search().to_string() {
+            } else if [build_search(), build_reversed_search()]
+                .map(|search| search.to_string())
+                .contains(&query.clone().with_limit(None).to_string())
+            {
                 wait_for_search_bounds(&cluster);
             }
             cluster.kill_agent(coordinator).unwrap();
@@ -155,6 +158,58 @@ fn deleted_log_is_a_gap_although_new_lines_replace_its_count() {
         assert!(!answer.summary.count.exact);
         assert!((answer.traces.last()).is_none_or(|trace| trace.whole != Some(true)));
     }
+}
+
+fn build_reversed_search() -> Query {
+    Query {
+        is_reversed: true,
+        ..build_search()
+    }
+}
+
+/// Bug 1451.
+#[test]
+fn reversed_export_has_a_gap_only_for_a_deleted_log_that_it_still_needs() {
+    let _machine = share_machine();
+    for (deleted_name, coordinator, expected_gaps) in [
+        ("new.log", "first", vec![("gone", Some("new.log"))]),
+        ("new.log", "data", vec![("gone", None)]),
+        ("old.log", "first", vec![]),
+    ] {
+        let logs = Logs::new();
+        logs.append_lines("old.log", 0..1, "request");
+        logs.append_lines("app.log", 1..LINE_COUNT - 100, "request");
+        logs.append_lines("new.log", LINE_COUNT - 100..LINE_COUNT, "request");
+        let old_log = fs::File::open(logs.get_path("old.log")).unwrap();
+        let age = Duration::from_micros(FLEET_START as u64);
+        old_log.set_modified(std::time::UNIX_EPOCH + age).unwrap();
+        let answer = logs.resume_query(&build_reversed_search(), coordinator, || {
+            fs::remove_file(logs.get_path(deleted_name)).unwrap();
+        });
+        assert_eq!(list_gaps(&answer), expected_gaps, "{deleted_name}");
+        let expected = match expected_gaps.is_empty() {
+            true => (Status::Complete, LINE_COUNT),
+            false => (Status::Partial, LINE_COUNT - 100),
+        };
+        assert_eq!((answer.summary.status, answer.lines.len()), expected);
+        assert!(
+            answer
+                .lines
+                .is_sorted_by(|left, right| left.time < right.time)
+        );
+    }
+}
+
+#[test]
+fn undated_line_that_crosses_the_cursor_of_a_reversed_export_is_returned_once_or_flagged() {
+    let [early_time, late_time] = [0, 3 * LINE_COUNT];
+    let answer = resume_beside_undated_line(&build_reversed_search(), [early_time, late_time], 0);
+    assert_eq!(
+        (count_undated_lines(&answer), answer.summary.status),
+        (1, Status::Complete)
+    );
+    let answer = resume_beside_undated_line(&build_reversed_search(), [late_time, early_time], 0);
+    assert!(count_undated_lines(&answer) == 1 || answer.summary.status == Status::Truncated);
 }
 
 #[test]
@@ -296,12 +351,22 @@ fn lookup_that_loses_a_link_round_has_no_exact_count() {
 
 #[test]
 fn cancelled_export_is_not_resumed() {
+    check_cancelled_export(build_search());
+}
+
+/// Bug 1457.
+#[test]
+fn cancelled_reversed_export_is_not_resumed() {
+    check_cancelled_export(build_reversed_search());
+}
+
+fn check_cancelled_export(query: Query) {
     let _machine = share_machine();
     let logs = Logs::new();
     logs.append_lines("app.log", 0..3 * LINE_COUNT, "request");
     let cluster = start_cluster(logs.0.path());
     let client = &cluster.client;
-    let query = build_search().with_arguments(&["--timeout", "5s"]);
+    let query = query.with_arguments(&["--timeout", "5s"]);
     let answer = run_export(client, &query, || {
         let query_id = get_running_query(&cluster)["query_id"].clone();
         let output = client.run(&["cancel", query_id.as_str().unwrap()]).unwrap();

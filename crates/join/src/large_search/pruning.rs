@@ -8,16 +8,16 @@ use insitu_query::Micros;
 
 /// The two latest ends that have different owners, so that one is left when an owner is excluded.
 #[derive(Clone, Copy, Default)]
-struct LatestTwo([Option<(Micros, u32)>; 2]);
+struct LatestTwo([Option<(Micros, u64)>; 2]);
 
 impl LatestTwo {
-    fn add(&mut self, end: Micros, owner: u32) {
+    fn add(&mut self, end: Micros, owner: u64) {
         let slot = usize::from(self.0[0].is_some_and(|first| first.1 != owner));
         self.0[slot] = self.0[slot].max(Some((end, owner)));
         self.0.sort_by(|left, right| right.cmp(left));
     }
 
-    fn has_end_from(&self, time: Micros, excluded_owner: u32) -> bool {
+    fn has_end_from(&self, time: Micros, excluded_owner: u64) -> bool {
         self.0
             .iter()
             .flatten()
@@ -32,28 +32,30 @@ pub(super) fn retain_predecessors(
     later: &[u32],
     max_skew: Micros,
 ) {
-    let mut last_position_by_stream: HashMap<(u32, u32), u64> = HashMap::default();
+    let mut last_position_by_stream: HashMap<(u32, u64), u64> = HashMap::default();
     let mut streams_by_node: HashMap<u32, LatestTwo> = HashMap::default();
     let mut nodes = LatestTwo::default();
     for event in later.iter().map(|&index| &events[index as usize]) {
         let last_position = last_position_by_stream
-            .entry((event.node, event.stream))
+            .entry((event.node, event.get_queue()))
             .or_default();
         *last_position = event.position.max(*last_position);
         streams_by_node
             .entry(event.node)
             .or_default()
-            .add(event.get_end(), event.stream);
-        nodes.add(event.get_end(), event.node);
+            .add(event.get_end(), event.get_queue());
+        nodes.add(event.get_end(), event.node.into());
     }
     earlier.retain(|&index| {
         let event = &events[index as usize];
-        nodes.has_end_from(event.get_start().saturating_sub(max_skew), event.node)
-            || streams_by_node
-                .get(&event.node)
-                .is_some_and(|streams| streams.has_end_from(event.get_start(), event.stream))
+        nodes.has_end_from(
+            event.get_start().saturating_sub(max_skew),
+            event.node.into(),
+        ) || streams_by_node
+            .get(&event.node)
+            .is_some_and(|streams| streams.has_end_from(event.get_start(), event.get_queue()))
             || last_position_by_stream
-                .get(&(event.node, event.stream))
+                .get(&(event.node, event.get_queue()))
                 .is_some_and(|&last| last > event.position)
     });
 }

@@ -83,7 +83,7 @@ impl TraceSlack {
 fn measure_disorder(events: &[TraceEvent]) -> Micros {
     let mut in_file_order: Vec<_> = events
         .iter()
-        .map(|event| ((event.node, event.stream), event.position, event.time))
+        .map(|event| ((event.node, event.get_queue()), event.position, event.time))
         .collect();
     in_file_order.sort_unstable();
     let mut disorder = 0;

@@ -12,6 +12,7 @@ pub(super) const IS_UNPAIRED: u8 = 8;
 pub(super) const IS_FROM_LINK_FIELD: u8 = 16;
 pub(super) const SHOWS_PROGRESS: u8 = 32;
 
+/// If it has journal entries, [`SourceQueues`] follow it, which 0.4.0 ignores.
 #[derive(Serialize, Deserialize)]
 pub(super) struct PackedFrame<'a> {
     #[serde(borrow)]
@@ -19,7 +20,10 @@ pub(super) struct PackedFrame<'a> {
     pub traces: Vec<PackedTrace<'a>>,
 }
 
-/// One service in one file.
+/// By source, the [`Resolution::get_queue_bits`] of its events. Their own resolutions lack the queue.
+pub(super) type SourceQueues = Vec<u16>;
+
+/// One service in one file, and in one queue of a journal.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct PackedSource<'a> {
     pub stream: u32,

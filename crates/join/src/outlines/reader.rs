@@ -3,6 +3,7 @@
 use super::codec::*;
 use crate::{DecodeError, TraceEvent};
 use insitu_model::timeline::{EventTexts, OutlineEvent, RecoveryEvidence, SpanKey, hash_service};
+use insitu_query::{JournalQueue, Resolution};
 use std::cell::Cell;
 use std::ops::Range;
 
@@ -14,6 +15,8 @@ pub(super) struct Source<'a> {
     /// See [`OutlineEvent::node`].
     node_rank: u32,
     pub service: u64,
+    /// See [`SourceQueues`].
+    queue: u16,
 }
 
 /// The encoded events of one trace in one frame.
@@ -58,7 +61,13 @@ impl<'a> PageReader<'a> {
             traces: traces.clone().map(|_| Vec::new()).collect(),
         };
         for &(node, bytes) in frames {
-            let frame: PackedFrame<'_> = postcard::from_bytes(bytes).map_err(|_| MALFORMED)?;
+            let (frame, rest): (PackedFrame<'_>, _) =
+                postcard::take_from_bytes(bytes).map_err(|_| MALFORMED)?;
+            let queues: SourceQueues = match rest {
+                [] => Vec::new(),
+                _ => postcard::from_bytes(rest).map_err(|_| MALFORMED)?,
+            };
+            let mut queues = queues.into_iter();
             let node_rank = *node_ranks.get(node as usize).ok_or(MALFORMED)?;
             let sources = reader.sources.len()..reader.sources.len() + frame.sources.len();
             (reader.sources).extend(frame.sources.into_iter().map(|packed| Source {
@@ -66,6 +75,7 @@ impl<'a> PageReader<'a> {
                 node,
                 node_rank,
                 service: hash_service(packed.service.as_bytes()),
+                queue: queues.next().unwrap_or(0),
             }));
             for trace in (frame.traces.iter()).filter(|it| traces.contains(&(it.index as usize))) {
                 reader.traces[trace.index as usize - traces.start].push(Part {
@@ -115,6 +125,8 @@ impl<'a> DecodedTrace<'a> {
         absolute: Previous,
     ) {
         let has_flag = |flag: u8| packed.flags & flag != 0;
+        let resolution =
+            JournalQueue::from_bits(source.queue).map_or(packed.resolution, Resolution::Queued);
         self.events.push(OutlineEvent {
             index: self.texts.len() as u32,
             node: source.node_rank,
@@ -122,7 +134,7 @@ impl<'a> DecodedTrace<'a> {
             position: absolute.position,
             generation: source.packed.generation,
             time: absolute.time,
-            resolution: packed.resolution,
+            resolution,
             span: absolute.spans[0],
             parent: absolute.spans[1],
             service: source.service,
@@ -137,7 +149,7 @@ impl<'a> DecodedTrace<'a> {
             stream: source.packed.stream,
             position: absolute.position,
             steps: packed.steps,
-            resolution: packed.resolution,
+            resolution,
             is_unpaired: has_flag(IS_UNPAIRED),
         });
         self.texts.push(EventText {

@@ -10,6 +10,7 @@ use insitu_model::timeline::{
     OutlineEvent, RecoveryEvidence, find_duration_readings, list_named_spans, shows_progress,
 };
 use insitu_query::Level;
+use insitu_query::Resolution;
 use insitu_query::filter::Target;
 
 /// Builds one frame.
@@ -18,10 +19,11 @@ pub struct OutlineWriter<'a> {
     /// Of [`OutlineSpec::field`].
     target: Option<&'a Target>,
     reads_all_evidence: bool,
-    /// By stream, generation and service, an index into `source_names`.
-    sources: HashMap<(u32, u64, u64), u32>,
+    /// By stream, generation, service and journal queue, an index into `source_names`.
+    sources: HashMap<(u32, u64, u64, u16), u32>,
     /// Each with its stream, generation, service and path.
     source_names: Vec<(u32, u64, String, String)>,
+    source_queues: SourceQueues,
     /// By the trace's index in the page.
     traces: HashMap<u32, (Previous, Vec<u8>)>,
 }
@@ -39,6 +41,7 @@ impl<'a> OutlineWriter<'a> {
             reads_all_evidence,
             sources: HashMap::default(),
             source_names: Vec::new(),
+            source_queues: Vec::new(),
             traces: HashMap::default(),
         }
     }
@@ -81,7 +84,10 @@ impl<'a> OutlineWriter<'a> {
             source,
             time_difference: event.time.wrapping_sub(previous.time),
             position_difference: event.position.wrapping_sub(previous.position).cast_signed(),
-            resolution: event.resolution,
+            resolution: match event.resolution {
+                Resolution::Queued(_) => Resolution::Microsecond,
+                other => other,
+            },
             spans: (spans != previous.spans)
                 .then(|| spans.map(|key| key.map(|key| key.get().to_le_bytes()))),
             duration: event.duration,
@@ -103,10 +109,12 @@ impl<'a> OutlineWriter<'a> {
     }
 
     fn find_source(&mut self, line: &Line, event: &OutlineEvent) -> u32 {
-        let key = (event.stream, event.generation, event.service);
+        let queue = event.resolution.get_queue_bits();
+        let key = (event.stream, event.generation, event.service, queue);
         *self.sources.entry(key).or_insert_with(|| {
             let (service, path) = (line.content.get_service(), line.content.get_path());
             (self.source_names).push((event.stream, event.generation, service.into(), path.into()));
+            self.source_queues.push(queue);
             self.source_names.len() as u32 - 1
         })
     }
@@ -127,6 +135,10 @@ impl<'a> OutlineWriter<'a> {
             sources: sources.collect(),
             traces,
         };
-        postcard::to_vec(&frame).expect("a vector can grow")
+        let mut bytes = postcard::to_vec(&frame).expect("a vector can grow");
+        if self.source_queues.iter().any(|&queue| queue != 0) {
+            postcard::to_extend(&self.source_queues, &mut bytes).expect("a vector can grow");
+        }
+        bytes
     }
 }

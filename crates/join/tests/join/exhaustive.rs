@@ -1,9 +1,9 @@
 use crate::{SKEW, create_context, create_event, evaluate};
 use insitu_join::{ClockOffset, Clocks, OffsetPeriod, TraceEvent, Verdict, find_match};
-use insitu_query::Resolution;
 use insitu_query::pattern::{Expression, Sequence};
 use insitu_query::syntax::parse_pattern;
 use insitu_query::time::{MILLISECOND, SECOND, Window};
+use insitu_query::{JournalQueue, Resolution};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -43,13 +43,19 @@ fn get_elapsed(
     )
 }
 
+fn has_file_order(first: &TraceEvent, second: &TraceEvent) -> bool {
+    let is_queued = |event: &TraceEvent| matches!(event.resolution, Resolution::Queued(_));
+    (first.node, first.stream) == (second.node, second.stream)
+        && (first.resolution == second.resolution || !is_queued(first) && !is_queued(second))
+}
+
 /// Whether the groups that are not adjacent can be in order, unless a file's order contradicts its timestamps.
 fn is_consistent(events: &[TraceEvent], clocks: &Clocks, chosen: &[(usize, usize)]) -> bool {
     let (mut has_inversion, mut is_ordered) = (false, true);
     for &(first_group, first) in chosen {
         for &(group, second) in chosen {
             let (first, second) = (&events[first], &events[second]);
-            let is_one_file = (first.node, first.stream) == (second.node, second.stream);
+            let is_one_file = has_file_order(first, second);
             let is_timely = get_elapsed(clocks, first, second, false).1 >= 0;
             has_inversion |= group == first_group + 1 && is_one_file && !is_timely;
             is_ordered &= group <= first_group + 1
@@ -91,7 +97,7 @@ fn has_match(
         let passes_tests = |&(earlier_group, earlier_index): &(usize, usize)| {
             let earlier = &events[earlier_index];
             let (low, high) = get_elapsed(clocks, earlier, event, is_worst);
-            let is_ordered = match (earlier.node, earlier.stream) == (event.node, event.stream) {
+            let is_ordered = match has_file_order(earlier, event) {
                 true => earlier.position < event.position,
                 false => (if is_worst { low } else { high }) >= i64::from(is_worst),
             };
@@ -204,6 +210,8 @@ fn get_interval(event: &TraceEvent) -> (i64, i64) {
     let length = event.resolution.as_micros();
     match event.resolution {
         resolution if resolution == Resolution::Second.widen(WRITE_LEAD, 0) => (WRITE_LEAD, length),
+        Resolution::Queued(queue) if queue != create_native_queue() => (10 * MILLISECOND, length),
+        Resolution::Queued(_) => (0, length + 64 * MILLISECOND),
         Resolution::Undated(_) => (0, length + INHERITED_AGE),
         _ => (0, length),
     }
@@ -263,6 +271,23 @@ fn sequences_with_write_times_and_inherited_fractions_equal_an_exhaustive_search
             Resolution::Second => Resolution::Millisecond.widen(0, INHERITED_AGE),
             other => other,
         },
+        ..event
+    });
+}
+
+fn create_native_queue() -> JournalQueue {
+    JournalQueue::new(b"journal", b"", Some(50 * MILLISECOND))
+}
+
+/// Bug 1701.
+#[test]
+fn sequences_in_the_queues_of_journals_equal_an_exhaustive_search() {
+    compare_with_exhaustive_search(false, |event| TraceEvent {
+        resolution: Resolution::Queued(match event.resolution {
+            Resolution::Millisecond => create_native_queue(),
+            Resolution::Second => JournalQueue::new(b"stdout", b"a", None),
+            _ => JournalQueue::new(b"stdout", b"b", None),
+        }),
         ..event
     });
 }

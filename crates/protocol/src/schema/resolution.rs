@@ -1,4 +1,4 @@
-//! Sends the resolution of an event without a timestamp as its unit with further fields, since older releases refuse a
+//! Sends the resolution of an event without a timestamp, or of a journal entry, as its unit with further fields, since older releases refuse a
 //! variant that they do not know.
 
 use crate::codec::{DecodeError, Decoder, EncodeResult, Encoder, Value};
@@ -7,13 +7,16 @@ use insitu_query::TimeBounds;
 
 /// `bounds` are the bits of a [`TimeBounds`]. They are 0 for an inherited second, and never for a finer unit.
 enum Resolution {
-    Microsecond { bounds: u16 },
+    Microsecond { bounds: u16, queue: u16 },
     Millisecond { bounds: u16 },
     Second { is_inherited: bool, bounds: u16 },
 }
 
 tag_enum!(Resolution {
-    1: Microsecond { 1: bounds },
+    1: Microsecond {
+        1: bounds,
+        2: queue
+    },
     2: Millisecond { 1: bounds },
     3: Second {
         1: is_inherited,
@@ -28,7 +31,10 @@ impl Value for insitu_query::Resolution {
             _ => (false, 0),
         };
         let resolution = match self.get_unit() {
-            Self::Microsecond => Resolution::Microsecond { bounds },
+            Self::Microsecond => Resolution::Microsecond {
+                bounds,
+                queue: self.get_queue_bits(),
+            },
             Self::Millisecond => Resolution::Millisecond { bounds },
             _ => Resolution::Second {
                 is_inherited,
@@ -40,13 +46,13 @@ impl Value for insitu_query::Resolution {
 
     fn read(decoder: &mut Decoder<'_>) -> Result<Self, DecodeError> {
         Ok(match Resolution::read(decoder)? {
-            Resolution::Microsecond { bounds: 0 } => Self::Microsecond,
+            Resolution::Microsecond { bounds: 0, queue } => Self::from_queue_bits(queue),
             Resolution::Millisecond { bounds: 0 } => Self::Millisecond,
             Resolution::Second {
                 is_inherited: false,
                 ..
             } => Self::Second,
-            Resolution::Microsecond { bounds }
+            Resolution::Microsecond { bounds, .. }
             | Resolution::Millisecond { bounds }
             | Resolution::Second { bounds, .. } => Self::Undated(TimeBounds::from_bits(bounds)),
         })

@@ -100,6 +100,51 @@ fn random_logs_give_one_answer() {
     check_seeds(create_random_files);
 }
 
+/// Bug 1511. A line with a level and no timestamp may be an event without an ID, or continue the error before it.
+#[test]
+fn logs_with_undecided_events_give_one_answer() {
+    check_seeds(|seed| {
+        let mut generator = LogGenerator::new(seed);
+        let mut content = Vec::new();
+        for line in (generator.create_log(2, 300_000)).split_inclusive(|&byte| byte == b'\n') {
+            content.extend(line);
+            if line.get(24..33) == Some(b" ERROR [e") && generator.random.random_bool(0.5) {
+                content.extend(b"WARN retrying the request\n");
+            }
+        }
+        vec![("app.log.1".into(), content)]
+    });
+}
+
+/// Bug 1524.
+#[test]
+fn comparisons_with_each_form_of_list_give_one_answer() {
+    let root = tempfile::tempdir().unwrap();
+    let logs = root.path().join("logs");
+    fs::create_dir(&logs).unwrap();
+    let starts = ["", "-", "tcp:", "[::1]:", "unix:/a", "port ", "x"];
+    let mut random = StdRng::seed_from_u64(0);
+    let lines = (0..5_000).map(|_| {
+        let start = starts.choose(&mut random).unwrap();
+        let separator = [", ", " : ", ","].choose(&mut random).unwrap();
+        let [first, second] = [(); 2].map(|()| random.random_range(1..70_000));
+        let unit = ["", "ms"].choose(&mut random).unwrap();
+        let value = format!("{start}{first}{separator}{second}{unit}");
+        format!("{{\"ts\":\"2023-11-15T01:00:00Z\",\"msg\":\"open\",\"ports\":\"{value}\"}}\n")
+    });
+    write_log(&logs.join("app.log"), String::from_iter(lines).as_bytes());
+    let scanning = open_scanning(&logs);
+    let indexed = open_indexed(&logs, create_index_config(&root.path().join("index")));
+    for filter in ["ports>60000", "ports<=500", "ports>60s", "not ports>60000"] {
+        let [actual, expected] =
+            [&indexed, &scanning].map(|store| count_matches(&**store, filter).0);
+        assert!(
+            actual == expected && expected > 0,
+            "{filter}: {actual}, {expected}"
+        );
+    }
+}
+
 #[test]
 fn segments_that_have_dropped_a_deleted_log_give_one_answer() {
     let check_seed = |seed| {

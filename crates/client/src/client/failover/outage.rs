@@ -30,7 +30,7 @@ impl Failover {
         output: &BatchSender,
     ) -> Result<bool, ClientError> {
         // A follower repeats its poll. An agent that is starting may reject the query.
-        if !self.returned_records.has_lasting_record()
+        if self.returned_records.resume.is_none()
             || self.request.options.follow.is_some()
             || !(error.is_outage() || self.outage.is_some())
         {

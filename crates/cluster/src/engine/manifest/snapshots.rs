@@ -12,7 +12,7 @@ use insitu_query::time::Window;
 
 const IMPLAUSIBLE_CLOCK_DETAIL: &str = "the node's clock is not measured and differs from the coordinator's by more than \
     `clock_skew`, so the query's start is unknown there; `--until now` decides it";
-const OUTDATED_AGENT_DETAIL: &str = "the query reached the node late, and an agent of 0.3.0 on its route includes the \
+const OUTDATED_AGENT_DETAIL: &str = "the query reached the node late, and an agent of an earlier release on its route includes the \
     lines that were written meanwhile; upgrade all agents, or use `--until now`";
 
 impl Manifest {

@@ -95,7 +95,8 @@ pub(super) async fn search_lines(pass: &mut Pass<'_>, context: u32) {
 /// times, and then dates a line without a timestamp later.
 async fn send_preceding_lines(pass: &mut Pass<'_>, counts: &LineCounts, cursor: &LineKey) {
     let nodes = pass.session.get_nodes();
-    let mut buffers = create_key_buffers(pass, counts, Some(create_max_key(cursor)), u64::MAX);
+    let mut buffers =
+        create_key_buffers(pass, counts, Some(create_first_key(pass, cursor)), u64::MAX);
     buffers.retain(|&node, _| pass.manifest.lacks_file_list(node));
     while !buffers.is_empty() && pass.may_start_page() {
         let keys = find_preceding_keys(pass, &mut buffers, cursor).await;
@@ -104,15 +105,18 @@ async fn send_preceding_lines(pass: &mut Pass<'_>, counts: &LineCounts, cursor: 
     }
 }
 
-/// A key above that of every line.
-fn create_max_key(cursor: &LineKey) -> CompactKey {
+/// A key that precedes every line in the order of the result.
+fn create_first_key(pass: &Pass<'_>, cursor: &LineKey) -> CompactKey {
     CompactKey {
-        time: Micros::MAX,
+        time: match pass.request.options.is_reversed {
+            true => Micros::MIN,
+            false => Micros::MAX,
+        },
         ..CompactKey::new(0, cursor, 0)
     }
 }
 
-/// The next page of keys down to the last returned match. It clears `buffers` once it has reached that match.
+/// The next page of keys up to the last returned match. It clears `buffers` once it has reached that match.
 async fn find_preceding_keys(
     pass: &mut Pass<'_>,
     buffers: &mut BTreeMap<NodeIndex, KeyBuffer>,
@@ -120,10 +124,12 @@ async fn find_preceding_keys(
 ) -> Vec<CompactKey> {
     let (nodes, resume) = (pass.session.get_nodes(), &pass.session.query.resume);
     let returned = resume.as_ref().and_then(|it| it.returned_matches.as_ref());
-    let oldest = returned.map_or(cursor, |returned| &returned.oldest);
+    let last = returned.map_or(cursor, |returned| &returned.oldest);
+    let is_reversed = pass.request.options.is_reversed;
     refill_key_buffers(pass, buffers).await;
-    let mut keys = take_ordered_keys(buffers, nodes, false);
-    let preceding_count = keys.partition_point(|key| key.expand(nodes) >= *oldest);
+    let mut keys = take_ordered_keys(buffers, nodes, is_reversed);
+    let preceding_count =
+        keys.partition_point(|key| compare_results(&key.expand(nodes), last, is_reversed).is_le());
     if preceding_count < keys.len() {
         keys.truncate(preceding_count);
         buffers.clear();
@@ -145,7 +151,7 @@ async fn replay_matches(
         let node = find_node(&pass.session.inventory, &returned.newest.node)?;
         Some(CompactKey::new(node, &returned.newest, 0))
     });
-    let mut before = newest.unwrap_or(create_max_key(cursor));
+    let mut before = newest.unwrap_or(create_first_key(pass, cursor));
     before.id.offset += 1;
     let returned_count = pass.summary.returned_count;
     let mut buffers = create_key_buffers(pass, counts, Some(before), returned_count);

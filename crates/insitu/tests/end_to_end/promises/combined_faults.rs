@@ -144,6 +144,14 @@ fn streamed_results_have_each_readable_line_once_and_name_the_others() {
     for (query, is_following, has_idle_log) in [
         (export_lines("*"), false, false),
         (
+            Query {
+                is_reversed: true,
+                ..export_lines("*")
+            },
+            false,
+            false,
+        ),
+        (
             export_lines("request").with_arguments(&["-C", "1"]),
             false,
             false,

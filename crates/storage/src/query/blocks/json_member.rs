@@ -1,7 +1,7 @@
 //! Reads the value of one member of a JSON line without parsing the line, for an aggregate by a field that has no column.
 //!
 //! The row's shape shows that the event has the field once, as a value of its own. If the field's name also occurs just
-//! once in the line, as a key, then the value after it is the field's.
+//! once in the line, as a key of the outermost object, then the value after it is the field's.
 
 use crate::query::plan::decide::Decider;
 use crate::query::plan::predicates::is_target;
@@ -73,6 +73,26 @@ fn find_string_value<'b>(finder: &Finder<'_>, line: &'b [u8]) -> Option<&'b [u8]
     let length = memchr::memchr2(b'"', b'\\', rest).filter(|&length| rest[length] == b'"')?;
     (length > 0 && line[..start].ends_with(b"\"") && finder.find(rest).is_none())
         .then(|| &rest[..length])
+        .filter(|_| !has_open_object(&line[1..start]))
+}
+
+/// Whether an object starts in the JSON text `members`, and does not end there.
+#[inline]
+fn has_open_object(members: &[u8]) -> bool {
+    if memchr::memchr(b'{', members).is_none() {
+        return false;
+    }
+    let (mut bytes, mut is_in_string, mut depth) = (members.iter(), false, 0);
+    while let Some(byte) = bytes.next() {
+        match (byte, is_in_string) {
+            (b'"', _) => is_in_string = !is_in_string,
+            (b'\\', true) => _ = bytes.next(),
+            (b'{', false) => depth += 1,
+            (b'}', false) => depth -= 1,
+            _ => {}
+        }
+    }
+    depth != 0
 }
 
 #[cfg(test)]
@@ -83,7 +103,11 @@ mod tests {
     fn only_an_unambiguous_string_is_read() {
         let read = |line: &'static str| find_string_value(&Finder::new("user"), line.as_bytes());
         assert_eq!(read(r#"{"a":1,"user":"ann"}"#), Some(&b"ann"[..]));
+        let line = r#"{"a":{"b":"{\""},"user":"ann"}"#;
+        assert_eq!(read(line), Some(&b"ann"[..]));
         for line in [
+            r#"{"a":"}","db":{"user":"app"}}"#,
+            r#"{"a":[{"user":"bo"}]}"#,
             r#"{"a":{"user":"bo"},"user":"ann"}"#,
             r#"{"end_user":"bo"}"#,
             r#"{"user":"a\"n"}"#,

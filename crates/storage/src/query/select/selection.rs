@@ -196,7 +196,9 @@ impl<'a> Selection<'a> {
     pub fn may_have_ids(&self, attributes: Attributes) -> bool {
         (self.id_kinds == 0 || attributes.get_id_kinds().has_any(self.id_kinds))
             && (self.undecided_aspects == 0 || attributes.has(Attributes::IS_UNDECIDED))
-            && (attributes.has(Attributes::HAS_FINGERPRINT | Attributes::IS_UNDECIDED)
+            // Without a fingerprint only another reading has an ID, and `SEVERAL_TRACES` makes its block parse it.
+            && (attributes.has(Attributes::HAS_FINGERPRINT)
+                || attributes.get_id_kinds().has_any(IdKinds::SEVERAL_TRACES)
                 || self.ids.is_none_or(|ids| !ids.is_default()))
     }
 

@@ -256,10 +256,12 @@ fn has_form(test: &Test, masked_text: &[u8]) -> bool {
             let starts_like_number = masked_text
                 .first()
                 .is_some_and(|byte| b"0+-.".contains(byte));
-            (starts_like_number || compare.durations.is_some() && masked_text.starts_with(b"PT"))
-                && (is_list
-                    || compare.durations.is_some()
-                    || masked_text.iter().all(|byte| b"0+-.,eE".contains(byte)))
+            let may_be_duration = compare.durations.is_some();
+            // A list of addresses starts with any element that has a colon.
+            let first_word = masked_text.split(|&byte| byte == b' ').next();
+            is_list && (starts_like_number || first_word.is_some_and(|word| word.contains(&b':')))
+                || may_be_duration && (starts_like_number || masked_text.starts_with(b"PT"))
+                || starts_like_number && masked_text.iter().all(|byte| b"0+-.,eE".contains(byte))
         }
         Test::Subnet(subnet) if subnet.is_ipv4() => {
             memchr::memmem::find(masked_text, b"0.0.0.0").is_some()
