@@ -21,8 +21,9 @@ use insitu_query::time::HOUR;
 use insitu_trust::copy_marker::{get_marker_path, is_copied_file, is_copy, renew_marker};
 use insitu_trust::{
     Authority, Credential, Inventory, Node, OPERATOR_USER, Revocations, Role, SignedInventory,
-    Visibility, get_current_time, write_atomically,
+    Visibility, get_current_time, includes_groups, write_atomically,
 };
+use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -368,15 +369,21 @@ impl Deployment {
         }
         let is_changed = self.inventory != *self.published.inventory
             || self.revocations != self.published.revocations;
-        if is_changed {
-            self.refuse_unverified_copy()?;
-            self.warn_of_canonical_labels();
-            self.mark_pending_nodes();
-            self.inventory.serial += 1;
-            self.published = self.sign_inventory();
+        match is_changed {
+            true => self.publish_next_serial()?,
+            false => self.write_inventory()?,
         }
-        self.write_inventory()?;
         Ok(is_changed)
+    }
+
+    /// Like [`Deployment::publish_inventory`], whether or not the inventory has changed.
+    pub fn publish_next_serial(&mut self) -> anyhow::Result<()> {
+        self.refuse_unverified_copy()?;
+        self.warn_of_canonical_labels();
+        self.mark_pending_nodes();
+        self.inventory.serial += 1;
+        self.published = self.sign_inventory();
+        self.write_inventory()
     }
 
     /// Sets [`Node::is_pending`]. Only the answer of an established node clears it, since pending ones may be isolated together.
@@ -476,12 +483,13 @@ impl Deployment {
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
-    /// Writes the node's config, and a credential for `lifetime` unless it has a valid one.
-    pub fn write_node_files(
-        &self,
-        settings: &NodeSettings,
-        lifetime: Micros,
-    ) -> anyhow::Result<()> {
+    /// Writes each node's config, and a credential for `lifetime` unless it has a valid one. Concurrent writes share the
+    /// file system's commits.
+    pub fn write_node_files(&self, nodes: &[NodeSettings], lifetime: Micros) -> anyhow::Result<()> {
+        (nodes.par_iter()).try_for_each(|settings| self.write_files_of_node(settings, lifetime))
+    }
+
+    fn write_files_of_node(&self, settings: &NodeSettings, lifetime: Micros) -> anyhow::Result<()> {
         let directory = self.get_node_directory(&settings.node.name);
         // An agent needs a restart for another authority, and deployment tools restart it when its config changes.
         let signature_end = self.operator.authority_certificate.last_chunk();
@@ -537,9 +545,31 @@ impl Deployment {
         Ok(None)
     }
 
-    /// The prefix in the delegation of the user's last credential.
+    /// The prefix in the delegation of the user's last credential. Fails if that may have been removed since a backup.
     pub fn read_user_delegation(&self, name: &str) -> anyhow::Result<Option<String>> {
-        Ok((self.read_user_records()?.remove(name)).and_then(|record| record.delegation))
+        let Some(record) = self.read_user_records()?.remove(name) else {
+            return Ok(None);
+        };
+        ensure!(
+            record.delegation.is_none() || !record.may_be_outdated || !self.is_restored()?,
+            "{} is from a backup, and may lack the user's last credential",
+            self.directory.display()
+        );
+        Ok(record.delegation)
+    }
+
+    /// Whether a credential with `groups` and `has_delegation` lacks something that a renewal without flags would grant.
+    pub fn is_user_narrowed(
+        &self,
+        name: &str,
+        groups: Option<&[String]>,
+        has_delegation: bool,
+    ) -> bool {
+        let record = (self.read_user_records().ok()).and_then(|mut records| records.remove(name));
+        let (old_groups, old_delegation) =
+            record.map_or((None, None), |it| (it.groups, it.delegation));
+        !includes_groups(groups, old_groups.as_deref())
+            || old_delegation.is_some() && !has_delegation
     }
 
     /// Whether the directory has the user's files or record.
@@ -675,7 +705,7 @@ impl Deployment {
                 UserRecord {
                     groups,
                     may_be_outdated,
-                    delegation: self.read_user_delegation(FIRST_USER)?,
+                    delegation: self.read_user_delegation(FIRST_USER).unwrap_or_default(),
                 },
             )?;
             if may_be_outdated {
@@ -716,7 +746,7 @@ fn write_credential(directory: &Path, credential: &Credential) -> anyhow::Result
         &directory.join(CREDENTIAL_FILE_NAME),
         credential.to_pem().as_bytes(),
         Visibility::Private,
-        false,
+        true,
     )?;
     Ok(())
 }
@@ -735,7 +765,7 @@ fn write_client_config(directory: &Path, credential: &str) -> anyhow::Result<Pat
 
 fn write_if_changed(path: &Path, text: &str) -> anyhow::Result<()> {
     if !std::fs::read(path).is_ok_and(|content| content == text.as_bytes()) {
-        write_atomically(path, text.as_bytes(), Visibility::Public, false)?;
+        write_atomically(path, text.as_bytes(), Visibility::Public, true)?;
     }
     Ok(())
 }

@@ -310,6 +310,26 @@ async fn search_log_times(
     found
 }
 
+/// Raises the serial number on the agents that [`check_directory`] has reached, for a change that the inventory does not
+/// hold. They then show that an earlier state of the directory is outdated, even one from a file system snapshot.
+pub async fn announce_change(deployment: &mut Deployment) -> anyhow::Result<()> {
+    if deployment.agent_inventories.is_empty() {
+        return Ok(());
+    }
+    let previous = deployment.get_published_inventory().clone();
+    deployment.publish_next_serial()?;
+    let network = &TlsNetwork::for_user(deployment.operator.clone())?;
+    let signed = deployment.get_published_inventory();
+    // Another agent would also get the changes that the operator has not published yet.
+    let deliveries = (deployment.agent_inventories.iter())
+        .filter(|(_, enforced)| *enforced == previous)
+        .filter_map(|(name, _)| signed.inventory.find_node(name))
+        .map(|node| network.exchange_inventory(&node.name, &node.address, Some(signed)));
+    // The user's client also carries the inventory, so a failure needs no report.
+    futures::future::join_all(deliveries).await;
+    Ok(())
+}
+
 /// Publishes the changes in `deployment`, and names the active nodes that did not confirm them. The nodes in
 /// `retired_names` get the inventory too, so that they stop serving, but may be gone.
 pub async fn deliver_inventory(

@@ -100,8 +100,8 @@ impl LocalCluster {
         }
         deployment.inventory.nodes = nodes.iter().map(|settings| settings.node.clone()).collect();
         deployment.publish_inventory()?;
+        deployment.write_node_files(&nodes, CREDENTIAL_LIFETIME)?;
         for settings in &nodes {
-            deployment.write_node_files(settings, CREDENTIAL_LIFETIME)?;
             // An agent would keep its last inventory if the new one drops or reorders nodes.
             let directory = deployment.get_node_directory(&settings.node.name);
             let inventory = deployment.get_published_inventory().as_bytes();

@@ -31,6 +31,10 @@ pub struct Gossip {
     pub accepts_patches: bool,
     /// The fleet has registrars, and the sender lacks [`insitu_trust::TrustStore::has_caught_up`].
     pub is_catching_up: bool,
+    /// That of [`insitu_trust::TrustStore::get_charter`]. 0.4.0 sends none.
+    pub charter_serial: Option<u64>,
+    /// Present once, if the receiver has an older one: the charter that the registrars have yet to adopt.
+    pub pending_charter: Option<Bytes>,
 }
 tag_struct!(Gossip {
     1: instance_id,
@@ -47,4 +51,6 @@ tag_struct!(Gossip {
     20: inventory_patch,
     21: accepts_patches,
     22: is_catching_up,
+    23: charter_serial,
+    24: pending_charter,
 });

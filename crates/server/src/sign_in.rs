@@ -113,9 +113,9 @@ impl SignIn {
         if let Some(login) = cached.filter(|login| login.expiry > get_current_time()) {
             return self.create_caller(login);
         }
-        let login = self.provider.verify_forwarded_token(id_token, access_token);
+        let login =
+            (self.provider).verify_forwarded_token(id_token, access_token, self.session_lifetime);
         let mut login = login.await?;
-        login.expiry = login.expiry.min(self.compute_session_end());
         self.groups.retain_mapped(&mut login.groups);
         let caller = self.create_caller(login.clone())?;
         self.forwarded_logins.lock().put(id_token.to_owned(), login);
@@ -144,6 +144,11 @@ impl SignIn {
     fn create_caller(&self, login: Login) -> Result<Caller, ApiError> {
         let delegate = get_delegate(&self.client)?;
         let (user, server_groups) = (delegate.format_user(&login.subject), delegate.get_groups());
+        // Agents refuse the person's queries, but the alerts' state is the server's own.
+        if self.client.has_revocation(&user) {
+            let message = format!("user {user:?} is revoked");
+            return Err(ApiError::new(StatusCode::FORBIDDEN, message));
+        }
         let groups = (self.groups).map_groups(&login.groups, server_groups.as_deref());
         if groups.as_ref().is_some_and(Vec::is_empty) {
             let message = format!(

@@ -26,6 +26,10 @@ pub fn write_atomically(
             .parent()
             .filter(|parent| *parent != "")
             .unwrap_or(Path::new("."));
+        let new_directories = directory
+            .ancestors()
+            .take_while(|it| *it != "" && !it.exists());
+        let new_directory_count = new_directories.count();
         std::fs::create_dir_all(directory)?;
         let permissions = Permissions::from_mode(visibility as u32);
         let mut file = tempfile::Builder::new()
@@ -37,7 +41,9 @@ pub fn write_atomically(
         }
         file.persist(path)?;
         if is_durable {
-            std::fs::File::open(directory)?.sync_all()?;
+            for ancestor in directory.ancestors().take(new_directory_count + 1) {
+                std::fs::File::open(ancestor.join("."))?.sync_all()?;
+            }
         }
         Ok(())
     };

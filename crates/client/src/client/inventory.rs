@@ -27,6 +27,11 @@ pub trait ClientInventory: Send + Sync {
     /// What every summary should say about the client's own files, such as a credential that expires soon.
     fn list_notices(&self) -> Vec<String>;
 
+    /// Whether the current inventory revokes any credential of `user`.
+    fn has_revocation(&self, _user: &str) -> bool {
+        false
+    }
+
     /// See [`super::Client::list_default_links`].
     fn list_default_links(&self) -> Vec<String> {
         Vec::new()

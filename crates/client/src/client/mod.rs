@@ -186,6 +186,12 @@ impl Client {
             .collect()
     }
 
+    /// Whether the newest inventory that a coordinator has sent revokes any credential of `user`.
+    pub fn has_revocation(&self, user: &str) -> bool {
+        let state = self.state.lock();
+        (state.inventory.iter()).any(|pinned| pinned.store.has_revocation(user))
+    }
+
     /// The names of the labels that the inventory gives its nodes.
     pub fn list_label_names(&self) -> BTreeSet<String> {
         let state = self.get_current_state();

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use insitu_protocol::runtime::to_micros;
 use insitu_protocol::{Gossip, InventoryVersion};
 use insitu_query::Micros;
-use insitu_trust::{FIRST_ROSTER_SERIAL, Inventory, count_majority, is_roster_serial};
+use insitu_trust::{
+    FIRST_ROSTER_SERIAL, Inventory, SignedInventory, count_majority, is_roster_serial,
+};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,6 +35,8 @@ pub(crate) struct Exchange<'a> {
     peer_accepts_patches: bool,
     /// Of the last patch. A peer that still lacks that inventory gets all of it.
     patched_version: Option<InventoryVersion>,
+    /// The highest that the peer has reported or was sent.
+    peer_charter_serial: Option<u64>,
     sent_streams: Arc<BTreeMap<u64, String>>,
     received_streams: Vec<u64>,
     /// The consecutive pings that came while the peer's address led to another process.
@@ -57,6 +61,7 @@ impl<'a> Exchange<'a> {
             received_version: None,
             peer_accepts_patches: false,
             patched_version: None,
+            peer_charter_serial: None,
             sent_streams: Arc::default(),
             received_streams: Vec::new(),
             foreign_ping_count: 0,
@@ -126,7 +131,10 @@ impl<'a> Exchange<'a> {
         };
         let is_verifying = (1..=MAX_VERIFICATION_POLLS).contains(&self.unverified_pong_count);
         state.spreading.set_verifying(&self.peer, is_verifying);
-        if self.needs_inventory(version) || self.sent_streams != state.own_streams {
+        if self.needs_inventory(version)
+            || self.find_missing_charter().is_some()
+            || self.sent_streams != state.own_streams
+        {
             return Some(Duration::ZERO);
         }
         let is_forwarding = state.spreading.is_forwarding(&self.peer) && !pong.is_spread;
@@ -185,7 +193,13 @@ impl<'a> Exchange<'a> {
                 let serial = self.peer_version.map_or(0, |version| version.serial);
                 self.membership.verifier.export_update(serial).into()
             });
+        let pending_charter = self.find_missing_charter().map(|charter| {
+            self.peer_charter_serial = Some(charter.inventory.serial);
+            Bytes::copy_from_slice(charter.as_bytes())
+        });
         Gossip {
+            charter_serial: self.get_charter_serial(),
+            pending_charter,
             instance_id: self.membership.instance_id,
             inventory: version,
             signed_inventory,
@@ -195,6 +209,18 @@ impl<'a> Exchange<'a> {
             is_catching_up: self.membership.is_catching_up(),
             ..Gossip::default()
         }
+    }
+
+    fn get_charter_serial(&self) -> Option<u64> {
+        let store = self.membership.verifier.get_store()?;
+        Some(store.get_charter().inventory.serial)
+    }
+
+    /// A charter that the peer lacks, and that no roster brings it. Its revocations must spread without the registrars.
+    fn find_missing_charter(&self) -> Option<Arc<SignedInventory>> {
+        let store = self.membership.verifier.get_store()?;
+        let (charter, peer_serial) = (store.find_pending_charter()?, self.peer_charter_serial?);
+        (peer_serial < charter.inventory.serial && store.get_roster().is_some()).then_some(charter)
     }
 
     fn take_patch(&mut self, version: InventoryVersion) -> Option<Bytes> {
@@ -253,9 +279,15 @@ impl<'a> Exchange<'a> {
             }
             None => {}
         }
+        if let Some(charter) = &gossip.pending_charter {
+            self.membership.import_inventory(charter);
+        }
+        self.peer_charter_serial = self.peer_charter_serial.max(gossip.charter_serial);
+        let awaits_charter =
+            gossip.pending_charter.is_none() && gossip.charter_serial > self.get_charter_serial();
         self.peer_version = Some(gossip.inventory);
         let (inventory, version) = self.membership.get_inventory();
-        if gossip.inventory.serial <= version.serial {
+        if gossip.inventory.serial <= version.serial && !awaits_charter {
             match gossip.is_unconfirmed {
                 true => self.membership.verifier.add_unconfirmed_peer(),
                 false => self.confirm_inventory(&inventory, gossip),

@@ -2,7 +2,7 @@
 //! inventory and a config. The running agent then has the registrars admit it.
 
 use super::{pid_file, systemd};
-use crate::config::{Address, Name, merge_tables};
+use crate::config::{Address, AgentFile, Name, merge_tables};
 use crate::deployment::{AGENT_CONFIG_FILE_NAME, CREDENTIAL_FILE_NAME, INVENTORY_FILE_NAME};
 use crate::registry_client::{RegistryClient, RegistryError, list_registrars};
 use anyhow::{Context, bail, ensure};
@@ -17,7 +17,7 @@ use std::time::Duration;
 
 /// After this long without a registrar, the agent says so, and goes on trying.
 const WARNING_PERIOD: Duration = Duration::from_secs(10);
-/// A start that takes longer runs with the pool's settings that it has stored.
+/// A start that takes longer runs with the pool's stored settings, until the agent gets a newer inventory.
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(500);
 const CONFIG_COMMENT: &str =
     "# The settings of the node's pool. Each start of the agent writes this file again.\n";
@@ -32,9 +32,29 @@ pub struct PoolNode {
     pub kept_pod_logs: Option<PathBuf>,
 }
 
+/// The pool's settings from which a node's config was made.
+pub struct PoolConfig {
+    node: PoolNode,
+    pub pool: String,
+    /// `None` if the pool has been removed.
+    pub settings: Option<String>,
+}
+
+impl PoolConfig {
+    /// The config that `settings` give this node. It is also stored for the next start, unless the disk is full.
+    pub fn create_config(&self, settings: &str) -> anyhow::Result<AgentFile> {
+        let path = self.node.state_directory.join(AGENT_CONFIG_FILE_NAME);
+        let text = self.node.build_config(settings)?;
+        if let Err(error) = write_file(&path, text.as_bytes()) {
+            tracing::warn!(%error, "cannot store the pool's settings");
+        }
+        AgentFile::parse_as_file(&path, text)
+    }
+}
+
 impl PoolNode {
     /// Enrols unless the state directory has a valid credential. Returns the path of the agent's config.
-    pub async fn prepare(&self) -> anyhow::Result<(PathBuf, PoolSetup)> {
+    pub async fn prepare(self) -> anyhow::Result<(PathBuf, (PoolSetup, PoolConfig))> {
         let directory = &self.state_directory;
         let _pid_file = pid_file::claim_state_directory(directory)?;
         let token = read_token(&self.token_path);
@@ -65,8 +85,9 @@ impl PoolNode {
         };
         let config_path = directory.join(AGENT_CONFIG_FILE_NAME);
         // A pool that the operator has removed leaves its nodes their last settings.
-        if let Some(pool) = inventory.find_pool(&pool) {
-            write_file(&config_path, self.build_config(&pool.settings)?.as_bytes())?;
+        let settings = inventory.find_pool(&pool).map(|pool| pool.settings.clone());
+        if let Some(settings) = &settings {
+            write_file(&config_path, self.build_config(settings)?.as_bytes())?;
         }
         write_file(
             &directory.join(INVENTORY_FILE_NAME),
@@ -77,7 +98,12 @@ impl PoolNode {
             token,
             service_account_token_path: self.service_account_token_path.clone(),
         };
-        Ok((config_path, setup))
+        let config = PoolConfig {
+            node: self,
+            pool,
+            settings,
+        };
+        Ok((config_path, (setup, config)))
     }
 
     fn load_credential(&self, token: Option<&JoinToken>) -> anyhow::Result<Option<Credential>> {
@@ -208,6 +234,6 @@ fn read_token(path: &Path) -> Result<JoinToken, TrustError> {
 fn write_file(path: &Path, content: &[u8]) -> Result<(), TrustError> {
     match std::fs::read(path).is_ok_and(|old| old == content) {
         true => Ok(()),
-        false => write_atomically(path, content, Visibility::Public, false),
+        false => write_atomically(path, content, Visibility::Public, true),
     }
 }

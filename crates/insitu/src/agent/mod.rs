@@ -36,7 +36,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::time::MissedTickBehavior;
 
-pub use enrolment::PoolNode;
+pub use enrolment::{PoolConfig, PoolNode};
 pub use pid_file::find_running_agent;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
@@ -46,7 +46,7 @@ const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
 pub fn run_daemon(
     config_path: &Path,
     socket: Option<TcpListener>,
-    pool_setup: Option<PoolSetup>,
+    pool: Option<(PoolSetup, PoolConfig)>,
     report_ready: impl FnOnce(),
 ) -> anyhow::Result<()> {
     // Tokio's handler stays for the life of the process, so a reload during the start does not end it.
@@ -64,6 +64,7 @@ pub fn run_daemon(
         config.limits.audit_log_size.as_u64(),
         config.log_level.0,
     )?;
+    let (pool_setup, pool_config) = pool.unzip();
     let (trust, node) = open_trust_store(config, pool_setup)?;
     // Only `insitu local` passes `socket`, and its logs may be copies from other hosts.
     let shares_writer_clock = socket.is_none() || config.simulated_clock_offset.is_some();
@@ -88,7 +89,7 @@ pub fn run_daemon(
         };
         let pod_labels = (config.kubernetes.pod_labels)
             .then(|| start_pod_watch(api_client, &node.name, &config.state_directory));
-        let reloader = reload::Reloader::open(config_path, config, &node, trust.clone(), limited_parts, pod_labels)?;
+        let reloader = reload::Reloader::open(config_path, config, &node, trust.clone(), limited_parts, pod_labels, pool_config)?;
         let store: Arc<dyn LogStore> = reloader.store.clone();
         let reloadable_store = reloader.store.clone();
         tokio::spawn(reloader.run(reload_signals));

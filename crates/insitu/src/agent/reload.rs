@@ -1,9 +1,9 @@
-//! Applies a changed config on SIGHUP, while queries go on.
+//! Applies a changed config on SIGHUP, and the labels and the pool's settings of a newer inventory, while queries go on.
 
-use super::build_store_config;
 use super::logging::Logger;
+use super::{PoolConfig, build_store_config};
 use crate::config::{AgentFile, LimitsTable};
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use insitu_cluster::Limits;
 use insitu_model::store::{DeferredCheck, LogStore, Snapshot, SnapshotBounds, StoreStatus, Work};
 use insitu_storage::{AgentDirectories, PodLabels, Scheduler, Store, StoreConfig, start_wait};
@@ -43,6 +43,8 @@ const LABEL_POLL_PERIOD: Duration = Duration::from_millis(2);
 pub struct ReloadableStore {
     current: Arc<RwLock<OpenedStore>>,
     trust: Arc<TrustStore>,
+    /// Only on a pool's node. It has the settings that the current store was opened with.
+    pool_config: Option<Arc<RwLock<PoolConfig>>>,
     /// The access groups that this view of the store is limited to.
     groups: Option<Vec<String>>,
 }
@@ -62,12 +64,22 @@ impl ReloadableStore {
         }
     }
 
-    /// Waits until the store has the labels of the current inventory, which the query of `work` may just have brought.
-    fn wait_for_labels(&self, work: &Work) {
+    /// The settings of this node's pool in the newest inventory, unless the store has them.
+    fn find_new_pool_settings(&self) -> Option<String> {
+        let (config, charter) = (self.pool_config.as_ref()?.read(), self.trust.get_charter());
+        let settings = &charter.inventory.find_pool(&config.pool)?.settings;
+        (config.settings.as_ref() != Some(settings)).then(|| settings.clone())
+    }
+
+    /// Waits until the store has the labels and the pool's settings of the current inventory, which the query of `work` may
+    /// just have brought.
+    fn wait_for_inventory(&self, work: &Work) {
         let is_outdated = || {
+            let has_new_settings = self.find_new_pool_settings().is_some();
             let (inventory, current) = (self.trust.get_inventory(), self.current.read());
-            (inventory.find_node(&current.node.name))
-                .is_some_and(|node| node.labels != current.node.labels)
+            has_new_settings
+                || (inventory.find_node(&current.node.name))
+                    .is_some_and(|node| node.labels != current.node.labels)
         };
         if is_outdated() {
             let _wait = start_wait();
@@ -103,12 +115,12 @@ impl ReloadableStore {
 #[deny(clippy::missing_trait_methods)]
 impl LogStore for ReloadableStore {
     fn open_snapshot(&self, work: Arc<Work>) -> Arc<dyn Snapshot> {
-        self.wait_for_labels(&work);
+        self.wait_for_inventory(&work);
         self.get_store().open_snapshot(work)
     }
 
     fn open_early_snapshot(&self, work: Arc<Work>) -> Arc<dyn Snapshot> {
-        self.wait_for_labels(&work);
+        self.wait_for_inventory(&work);
         self.get_store().open_early_snapshot(work)
     }
 
@@ -116,12 +128,12 @@ impl LogStore for ReloadableStore {
         &self,
         work: Arc<Work>,
     ) -> (Arc<dyn Snapshot>, Option<DeferredCheck>) {
-        self.wait_for_labels(&work);
+        self.wait_for_inventory(&work);
         self.get_store().open_unchecked_snapshot(work)
     }
 
     fn reopen_snapshot(&self, work: Arc<Work>, bounds: &SnapshotBounds) -> Arc<dyn Snapshot> {
-        self.wait_for_labels(&work);
+        self.wait_for_inventory(&work);
         self.get_store().reopen_snapshot(work, bounds)
     }
 
@@ -183,6 +195,7 @@ impl Reloader {
         trust: Arc<TrustStore>,
         parts: LimitedParts,
         pod_labels: Option<Arc<PodLabels>>,
+        pool_config: Option<PoolConfig>,
     ) -> anyhow::Result<Reloader> {
         let seed = trust.get_inventory().fingerprint_seed;
         let store_config = build_store_config(config, node, seed, parts.scheduler.clone())?;
@@ -194,6 +207,7 @@ impl Reloader {
                     node: node.clone(),
                 })),
                 trust: trust.clone(),
+                pool_config: pool_config.map(|config| Arc::new(RwLock::new(config))),
                 groups: None,
             }),
             path: path.to_owned(),
@@ -206,7 +220,7 @@ impl Reloader {
         })
     }
 
-    /// Reloads once for each of `signals`, and applies the labels of each newer inventory.
+    /// Reloads once for each of `signals`, and applies each newer inventory.
     pub async fn run(mut self, mut signals: Signal) -> Result<(), tokio::task::JoinError> {
         let inventory_changed = Arc::new(Notify::new());
         let notifier = inventory_changed.clone();
@@ -217,7 +231,7 @@ impl Reloader {
         loop {
             let update = tokio::select! {
                 Some(()) = signals.recv() => Reloader::reload,
-                () = inventory_changed.notified() => Reloader::apply_inventory_labels,
+                () = inventory_changed.notified() => Reloader::apply_inventory,
             };
             let reload = move || {
                 if let Err(error) = update(&mut self) {
@@ -229,7 +243,14 @@ impl Reloader {
         }
     }
 
-    fn apply_inventory_labels(&mut self) -> anyhow::Result<()> {
+    fn apply_inventory(&mut self) -> anyhow::Result<()> {
+        let pool_config = self.store.pool_config.clone();
+        if let Some((pool_config, settings)) = pool_config.zip(self.store.find_new_pool_settings())
+        {
+            let config = pool_config.read().create_config(&settings)?;
+            self.apply_config(config)?;
+            pool_config.write().settings = Some(settings);
+        }
         let inventory = self.trust.get_inventory();
         if let Some(node) = inventory.find_node(&self.node.name)
             && node.labels != self.node.labels
@@ -249,13 +270,20 @@ impl Reloader {
     }
 
     fn reload(&mut self) -> anyhow::Result<()> {
-        let mut config = AgentFile::load(&self.path)?;
-        let values = flatten_values(&config);
+        let config = AgentFile::load(&self.path)?;
         self.trust.reload_inventory()?;
+        self.apply_config(config)?;
+        self.apply_inventory()
+    }
+
+    fn apply_config(&mut self, mut config: AgentFile) -> anyhow::Result<()> {
+        let values = flatten_values(&config);
         let inventory = self.trust.get_inventory();
-        let node = inventory
+        // The roster lacks a pool's node until it is admitted.
+        let node = &inventory
             .find_node(&self.node.name)
-            .context("the inventory lacks this node")?;
+            .unwrap_or(&self.node)
+            .clone();
         ensure!(
             config.name.as_ref().is_none_or(|name| name.0 == node.name),
             "the config is not for node {:?}",

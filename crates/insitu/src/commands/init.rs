@@ -69,9 +69,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
     check_new_names(&deployment).await?;
     check_moves(&deployment, is_fleet_running).await?;
     let is_changed = deployment.publish_inventory()?;
-    for settings in &nodes {
-        deployment.write_node_files(settings, arguments.lifetime)?;
-    }
+    deployment.write_node_files(&nodes, arguments.lifetime)?;
     deployment.write_shared_settings(&shared_settings)?;
     let client_config = deployment.write_first_user(arguments.lifetime)?;
 

@@ -11,6 +11,7 @@ use anyhow::{Context, bail, ensure};
 use insitu_query::Micros;
 use insitu_query::time::{HOUR, Window, parse_duration};
 use insitu_trust::{format_time, get_current_time};
+use rayon::prelude::*;
 use std::path::PathBuf;
 
 const MAX_ZONE_DIFFERENCE: Micros = 26 * HOUR;
@@ -167,7 +168,7 @@ async fn add_node(deployment: &mut Deployment, node: NewNode) -> anyhow::Result<
     deployment.register_node(&settings.node)?;
     check_new_names(deployment).await?;
     deployment.publish_inventory()?;
-    deployment.write_node_files(&settings, lifetime)?;
+    deployment.write_node_files(&[settings], lifetime)?;
     println!(
         "copy {} to /etc/insitu on the server and start its agent",
         deployment.get_node_directory(&name).display()
@@ -242,9 +243,7 @@ fn renew_credentials(
         names = active_names;
     }
     let expiry = get_current_time().saturating_add(lifetime);
-    for name in &names {
-        deployment.issue_node_credential(name, expiry)?;
-    }
+    (names.par_iter()).try_for_each(|name| deployment.issue_node_credential(name, expiry))?;
     println!(
         "renewed {} credentials until {}",
         names.len(),

@@ -4,7 +4,7 @@ use super::operator::Arguments;
 use crate::ExitStatus;
 use crate::config::Name;
 use crate::deployment::Deployment;
-use crate::fleet::{check_directory, deliver_inventory};
+use crate::fleet::{announce_change, check_directory, deliver_inventory};
 use anyhow::{Context, ensure};
 use insitu_query::Micros;
 use insitu_query::time::parse_duration;
@@ -36,7 +36,8 @@ pub enum Action {
     },
     /// Revoke all of a user's credentials, and name the nodes that do not enforce that yet
     Revoke {
-        name: Name,
+        #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
+        name: String,
         /// Revoke the name even if DIR/users has no such user, as for a person who signs in
         #[arg(long)]
         force: bool,
@@ -45,9 +46,12 @@ pub enum Action {
 
 pub async fn run(arguments: Arguments<Action>) -> anyhow::Result<ExitStatus> {
     let mut deployment = Deployment::open(&arguments.dir)?;
-    let (Action::Add { name, .. } | Action::Revoke { name, .. }) = &arguments.action;
+    let (Action::Add {
+        name: Name(name), ..
+    }
+    | Action::Revoke { name, .. }) = &arguments.action;
     ensure!(
-        name.0 != OPERATOR_USER,
+        name != OPERATOR_USER,
         "the name {OPERATOR_USER:?} is reserved"
     );
     check_directory(&mut deployment).await?;
@@ -83,8 +87,13 @@ pub async fn run(arguments: Arguments<Action>) -> anyhow::Result<ExitStatus> {
                     Some(prefix)
                 }
                 None if no_delegate => None,
-                None => deployment.read_user_delegation(&name)?,
+                None => deployment.read_user_delegation(&name).with_context(|| {
+                    format!("the delegation of user {name:?} is unknown, so pass --delegate or --no-delegate")
+                })?,
             };
+            if deployment.is_user_narrowed(&name, groups.as_deref(), prefix.is_some()) {
+                announce_change(&mut deployment).await?;
+            }
             deployment.issue_user_credential(&name, expiry, groups.as_deref(), prefix.clone())?;
             let scope = groups.map(|groups| format!(", in the groups {}", groups.join(", ")));
             println!(
@@ -101,14 +110,12 @@ pub async fn run(arguments: Arguments<Action>) -> anyhow::Result<ExitStatus> {
             );
             Ok(ExitStatus::Complete)
         }
-        Action::Revoke {
-            name: Name(name),
-            force,
-        } => {
+        Action::Revoke { name, force } => {
             let directory = deployment.get_user_directory(&name);
             let path = directory.display();
+            // A person's subject may have any character, and names no directory.
             ensure!(
-                force || deployment.has_user(&name)?,
+                force || name.parse::<Name>().is_ok() && deployment.has_user(&name)?,
                 "{path} does not exist: check the name, or pass --force"
             );
             deployment.revoke_user(name);

@@ -139,7 +139,17 @@ impl Default for KubernetesTable {
 impl AgentFile {
     /// Reads `path` and makes its paths absolute.
     pub fn load(path: &Path) -> anyhow::Result<AgentFile> {
-        let text = ConfigText::read(path)?;
+        AgentFile::parse_text(&ConfigText::read(path)?)
+    }
+
+    /// Like [`AgentFile::load`], if the file at `path` held `text`.
+    pub fn parse_as_file(path: &Path, text: String) -> anyhow::Result<AgentFile> {
+        let path = path.to_owned();
+        AgentFile::parse_text(&ConfigText { path, text })
+    }
+
+    fn parse_text(text: &ConfigText) -> anyhow::Result<AgentFile> {
+        let path = &text.path;
         let (mut file, directory): (AgentFile, _) = (text.parse()?, text.get_directory()?);
         file.table = text.parse()?;
         file.check_sources()

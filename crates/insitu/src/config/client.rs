@@ -160,6 +160,10 @@ impl ClientInventory for ClientSetup {
         self.inventory.read().inventory.clone()
     }
 
+    fn has_revocation(&self, user: &str) -> bool {
+        self.inventory.read().revocations.contains_key(user)
+    }
+
     fn export_inventory(&self) -> Vec<u8> {
         self.inventory.read().as_bytes().to_vec()
     }

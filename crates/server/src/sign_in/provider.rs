@@ -1,4 +1,4 @@
-//! Talks to the identity provider. `openidconnect` checks every token.
+//! Talks to the identity provider. `openidconnect` checks every token, except for its `azp`, `nbf` and age.
 
 use super::{SignInArguments, parse_secure_url};
 use crate::error::ApiError;
@@ -6,6 +6,7 @@ use crate::http_client::{HttpClient, format_error};
 use axum::http::StatusCode;
 use futures::future::BoxFuture;
 use insitu_query::Micros;
+use insitu_query::time::{MINUTE, SECOND, get_current_time};
 use insitu_trust::MAX_SUBJECT_BYTES;
 use openidconnect::core::*;
 use openidconnect::url::Url;
@@ -21,6 +22,8 @@ use std::time::{Duration, Instant};
 const MAX_METADATA_AGE: Duration = Duration::from_secs(300);
 /// The same after a failure, or for a token with an unknown key, as after the provider has rotated its keys.
 const MIN_METADATA_AGE: Duration = Duration::from_secs(2);
+/// How far the provider's clock may be ahead.
+const MAX_CLOCK_SKEW: Micros = MINUTE;
 const DEFAULT_SCOPES: [&str; 3] = ["profile", "email", "groups"];
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -223,15 +226,17 @@ impl Provider {
             )
         })?;
         let claims = self.verify_token(token, Some(&secrets.nonce)).await?;
-        self.create_login(claims, Some(response.access_token().clone()))
+        self.create_login(claims, Some(response.access_token().clone()), false)
             .await
     }
 
-    /// Accepts only an `id_token` for one of `--oidc-audience`.
+    /// Accepts only an `id_token` for one of `--oidc-audience`. The login ends `lifetime` after the provider has stated its
+    /// groups, so a token that is older than that needs `access_token` to fetch them again.
     pub async fn verify_forwarded_token(
         &self,
         id_token: &str,
         access_token: Option<&str>,
+        lifetime: Micros,
     ) -> Result<Login, ApiError> {
         if self.audiences.is_empty() {
             let message = "a forwarded ID token needs --oidc-audience";
@@ -239,11 +244,14 @@ impl Provider {
         }
         let token: Token = id_token.parse().map_err(create_token_error)?;
         let claims = self.verify_token(&token, None).await?;
-        self.create_login(
-            claims,
-            access_token.map(|token| AccessToken::new(token.to_owned())),
-        )
-        .await
+        let now = get_current_time();
+        let issue_time = claims.issue_time().timestamp_micros().min(now);
+        let is_outdated = issue_time.saturating_add(lifetime) <= now;
+        let access_token = access_token.map(|token| AccessToken::new(token.to_owned()));
+        let mut login = self.create_login(claims, access_token, is_outdated).await?;
+        let statement_time = if is_outdated { now } else { issue_time };
+        login.expiry = login.expiry.min(statement_time.saturating_add(lifetime));
+        Ok(login)
     }
 
     /// A token without `nonce` is a forwarded one.
@@ -268,7 +276,7 @@ impl Provider {
                     let verifier =
                         CoreIdTokenVerifier::new_public_client(id, self.issuer.clone(), keys)
                             .set_allowed_algs(algorithms.clone())
-                            .set_other_audience_verifier_fn(|other| self.audiences.contains(other));
+                            .set_other_audience_verifier_fn(|_| true);
                     token.claims(&verifier, |_: Option<&Nonce>| Ok(()))
                 });
                 let is_for_other_audience = |result: &Result<_, _>| {
@@ -283,14 +291,42 @@ impl Provider {
         if let Err(ClaimsVerificationError::SignatureVerification(_)) = result {
             result = verify(self.refresh_metadata(MIN_METADATA_AGE).await?);
         }
-        result.map_err(create_token_error)
+        let claims = result.map_err(create_token_error)?;
+        let is_accepted = |id: &str| match nonce {
+            Some(_) => *self.client_id == id,
+            None => self.audiences.iter().any(|audience| audience == id),
+        };
+        // Without `azp`, any of a forwarded token's audiences may be the client that it was issued to.
+        let is_for_accepted_client = match claims.authorized_party() {
+            Some(party) => is_accepted(party),
+            None => nonce.is_some() || claims.audiences().iter().all(|id| is_accepted(id)),
+        };
+        let start = claims
+            .additional_claims()
+            .0
+            .get("nbf")
+            .and_then(Value::as_f64);
+        let cause = if !is_for_accepted_client {
+            "it was issued to another client"
+        } else if start.is_some_and(|seconds| {
+            (seconds * SECOND as f64) as Micros > get_current_time() + MAX_CLOCK_SKEW
+        }) {
+            "its `nbf` lies in the future"
+        } else if claims.subject().is_empty() || claims.subject().contains('\0') {
+            "its `sub` is empty or has a NUL, so it could not be revoked"
+        } else {
+            return Ok(claims);
+        };
+        Err(create_token_error(io::Error::other(cause)))
     }
 
-    /// A provider may list the groups only at its UserInfo endpoint, which takes `access_token`.
+    /// A provider may list the groups only at its UserInfo endpoint, which takes `access_token`. With `is_outdated`, those
+    /// in `claims` do not count.
     async fn create_login(
         &self,
         claims: &Claims,
         access_token: Option<AccessToken>,
+        is_outdated: bool,
     ) -> Result<Login, ApiError> {
         let subject = claims.subject();
         if subject.len() > MAX_SUBJECT_BYTES {
@@ -298,7 +334,7 @@ impl Provider {
             return Err(ApiError::new(StatusCode::UNAUTHORIZED, message));
         }
         let mut sources = vec![serde_json::to_value(claims).map_err(create_provider_error)?];
-        if find_claim(&sources[0], &self.groups_claim).is_none()
+        if (is_outdated || find_claim(&sources[0], &self.groups_claim).is_none())
             && let Some(access_token) = access_token
             && let client = self.create_client(&self.fetch_metadata().await?)
             && let Ok(request) = client.user_info(access_token, Some(subject.clone()))
@@ -309,7 +345,13 @@ impl Provider {
             sources.push(serde_json::to_value(user_info).map_err(create_provider_error)?);
         }
         let find = |name: &str| sources.iter().find_map(|source| find_claim(source, name));
-        let groups = match find(&self.groups_claim) {
+        let mut group_sources = sources.iter().skip(is_outdated.into());
+        let groups = match group_sources.find_map(|source| find_claim(source, &self.groups_claim)) {
+            None if is_outdated => {
+                let cause = "it is older than --oidc-session-lifetime, and UserInfo states no groups for the access token in \
+                    `Authorization`";
+                return Err(create_token_error(io::Error::other(cause)));
+            }
             Some(Value::Array(groups)) => groups.as_slice(),
             group => group.map_or(&[][..], std::slice::from_ref),
         };

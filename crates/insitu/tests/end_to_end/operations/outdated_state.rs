@@ -311,9 +311,11 @@ fn revocation_names_a_node_that_cannot_store_it() {
 
 #[test]
 fn backup_is_recognised_in_the_same_files_but_a_moved_directory_is_no_copy() {
-    let installation = Installation::start(&["a"]);
+    let mut installation = Installation::create(&["a"]);
     installation.copy_directory("cluster", "backup");
+    // A running agent would witness the limit, and show that the backup is outdated before its marker does.
     run_command(&installation, &["user", "add", "bob", "--groups=web"]);
+    installation.deploy_node("a");
     for (source, destination) in [("cluster", "moved"), ("moved", "cluster")] {
         fs::rename(
             installation.get_path(source),
@@ -726,11 +728,57 @@ fn node_is_not_added_before_the_first_init_has_written_the_defaults() {
 /// Like a snapshot of the file system, a copy of this release's directory without its marker passes for the original.
 #[test]
 #[should_panic(expected = "an outdated directory has signed an inventory")]
-fn known_issue_811_unrecognised_backup_forks_the_inventory() {
+fn known_issue_1962_unrecognised_backup_forks_the_inventory() {
     let exit_code = add_node_in_backup(&Installation::create(&["a"]), &["copy-marker"]);
     assert_eq!(
         exit_code, 1,
         "an outdated directory has signed an inventory"
+    );
+}
+
+/// Bug 811. A backup without its marker has all that a snapshot of the file system has.
+#[test]
+fn agents_show_that_an_unrecognised_backup_lacks_a_narrower_credential() {
+    let installation = Installation::start(&["a", "b"]);
+    for (user, first_flags, later_flag) in [
+        ("unlimited", Some("--all-groups"), "--groups=web"),
+        ("wider", Some("--groups=web,payments"), "--groups=web"),
+        ("delegate", Some("--delegate=oidc"), "--no-delegate"),
+        ("new", None, "--groups=web"),
+    ] {
+        if let Some(flag) = first_flags {
+            run_command(&installation, &["user", "add", user, flag]);
+        }
+        installation.copy_directory("cluster", "snapshot");
+        fs::remove_file(installation.get_path("snapshot/copy-marker")).unwrap();
+        run_command(&installation, &["user", "add", user, later_flag]);
+        let snapshot = installation.get_path("snapshot");
+        let arguments = ["user", "add", user, "--dir", snapshot.to_str().unwrap()];
+        assert_output(&installation.admin.run(&arguments).unwrap(), 1, "node pull");
+        fs::remove_dir_all(snapshot).unwrap();
+    }
+}
+
+/// Bug 1605.
+#[test]
+fn restored_directory_asks_for_the_delegation_of_a_renewal() {
+    let installation = Installation::start(&["a"]);
+    run_command(&installation, &["user", "add", "web", "--delegate=oidc"]);
+    run_command(&installation, &["node", "pull"]);
+    let renewal = ["user", "add", "web", "--all-groups"];
+    assert_output(
+        &installation.run_operator_command(&renewal),
+        1,
+        "--no-delegate",
+    );
+    run_command(
+        &installation,
+        &[&renewal[..], &["--delegate=oidc"]].concat(),
+    );
+    assert_output(
+        &installation.run_operator_command(&renewal),
+        0,
+        "can sign people in",
     );
 }
 

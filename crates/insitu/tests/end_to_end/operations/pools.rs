@@ -3,6 +3,7 @@
 use super::installation::*;
 use insitu_testkit::answer::NodeStatus;
 use insitu_testkit::{Answer, Output, wait_until};
+use rustix::process::{Pid, Signal, kill_process};
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::Read;
@@ -278,6 +279,67 @@ fn machine_that_leaves_is_terminated_and_is_searched_again_when_it_returns() {
         pool.search_all(&[]),
         (0, "web-1 Complete, web-2 Complete".into())
     );
+}
+
+/// Bug 1581.
+#[test]
+fn published_settings_apply_to_a_running_node_and_to_one_whose_first_registrar_is_silent() {
+    let mut installation = PoolInstallation::start("");
+    for machine in ["web-1", "web-2"] {
+        installation.start_machine(machine).unwrap();
+        write_log(&installation.fixed.get_path(machine).join("cards"), "cards");
+    }
+    assert_output(&installation.run_leave("web-1"), 0, "");
+    installation.kill_machine("web-1");
+    let path = installation.fixed.get_path("inventory.toml");
+    let source = "source = [{ paths = ['cards/*.log'], group = 'payments' }]\n";
+    fs::write(&path, fs::read_to_string(&path).unwrap() + source).unwrap();
+    assert_output(&installation.fixed.run_init(), 0, "");
+    let publication = (installation.fixed).run_operator_command(&["node", "publish"]);
+    assert_output(&publication, 0, "4 of 4 nodes");
+    let registrar = installation.fixed.get_agent_pid(REGISTRARS[0]);
+    let registrar = Pid::from_raw(registrar as i32).unwrap();
+    kill_process(registrar, Signal::STOP).unwrap();
+    let result = installation.start_machine("web-1");
+    kill_process(registrar, Signal::CONT).unwrap();
+    result.unwrap();
+    let arguments = ["search", "cards", "--since=all", "--limit=all"];
+    let answer = installation.fixed.admin.run_ndjson(&arguments).unwrap();
+    for machine in ["web-1", "web-2"] {
+        let lines = answer.lines.iter().filter(|line| line.node == machine);
+        assert_eq!(lines.count(), LINES_PER_NODE, "{machine}");
+    }
+}
+
+/// Bug 1586.
+#[test]
+fn revocation_reaches_a_returning_node_without_a_majority_of_the_registrars() {
+    let mut fixed = Installation::start(&[&REGISTRARS[..], &["shop-1", "shop-2"]].concat());
+    add_registrars(&fixed, 3, "");
+    assert_output(
+        &fixed.run_operator_command(&["node", "publish"]),
+        0,
+        "5 of 5 nodes",
+    );
+    fixed.add_user("eve", "1d");
+    // The operator's directory would give the user's client the revocation, and that would give it to the node.
+    fixed.copy_directory("cluster/users/eve", "eve");
+    let eve = insitu_testkit::Client {
+        config: fixed.get_path("eve/client.toml"),
+        ..fixed.admin.clone()
+    };
+    let arguments = [&SEARCH_ALL[..], &["--coordinator=shop-2"]].concat();
+    assert_output(&eve.run(&arguments).unwrap(), 0, "line 0 of shop-2");
+    for node in ["shop-2", REGISTRARS[1], REGISTRARS[2]] {
+        fixed.stop_agent(node);
+    }
+    assert_output(
+        &fixed.run_operator_command(&["user", "revoke", "eve"]),
+        3,
+        "",
+    );
+    fixed.start_agent("shop-2");
+    assert_output(&eve.run(&arguments).unwrap(), 1, "is revoked");
 }
 
 #[test]
