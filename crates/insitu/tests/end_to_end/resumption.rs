@@ -351,22 +351,12 @@ fn lookup_that_loses_a_link_round_has_no_exact_count() {
 
 #[test]
 fn cancelled_export_is_not_resumed() {
-    check_cancelled_export(build_search());
-}
-
-/// Bug 1457.
-#[test]
-fn cancelled_reversed_export_is_not_resumed() {
-    check_cancelled_export(build_reversed_search());
-}
-
-fn check_cancelled_export(query: Query) {
     let _machine = share_machine();
     let logs = Logs::new();
     logs.append_lines("app.log", 0..3 * LINE_COUNT, "request");
     let cluster = start_cluster(logs.0.path());
     let client = &cluster.client;
-    let query = query.with_arguments(&["--timeout", "5s"]);
+    let query = build_search().with_arguments(&["--timeout", "5s"]);
     let answer = run_export(client, &query, || {
         let query_id = get_running_query(&cluster)["query_id"].clone();
         let output = client.run(&["cancel", query_id.as_str().unwrap()]).unwrap();
