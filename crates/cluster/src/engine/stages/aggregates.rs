@@ -119,7 +119,10 @@ pub(super) async fn emit_rows(pass: &mut Pass<'_>, aggregate: Aggregate, spec: &
     )
     .await
     {
-        Ok((rows, notice)) => {
+        Ok((mut rows, notice)) => {
+            // A limit has dropped matches of an unknown time.
+            let is_cut = !pass.summary.count.exact && pass.summary.truncation.is_some();
+            rows.iter_mut().for_each(|row| row.is_partial |= is_cut);
             pass.summary.notices.extend(notice);
             if (rows.iter().flat_map(|row| &row.value)).any(|value| value.may_have_saturated()) {
                 pass.truncate(

@@ -107,6 +107,8 @@ async fn list_all_candidates(
         candidates.extend(winners.by_ref().take(max_count as usize - candidates.len()));
         (page.min_rank, excess) = (next.min_rank, winners.next());
     }
+    // A join lists only a limited number of the candidates with one match time.
+    page.is_inexact = (candidates.len() as u64) < count;
     Ok(excess.map(|winner| OverBudget {
         since: winner.match_time + 1,
         max_count,
@@ -179,7 +181,7 @@ async fn decide_candidates(
             "{skipped_count} traces have too many events to read their spans"
         ));
     }
-    page.is_inexact = spec.tests_spans && !undecided.is_empty();
+    page.is_inexact |= spec.tests_spans && !undecided.is_empty();
     report_undecided_times(pass, undecided);
     candidates.truncate(match_count);
     page.result.winners = candidates;
