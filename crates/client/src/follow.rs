@@ -15,6 +15,7 @@ use crate::runner::{Runner, Stop};
 use insitu_model::follow::{FollowPoll, ReceivedPoll};
 use insitu_model::record::{Line, Record, Status, Summary};
 use insitu_model::request::{Operation, Request};
+use insitu_protocol::runtime::to_micros;
 use insitu_query::Micros;
 use insitu_query::time::{MINUTE, SECOND, Window, format_utc, get_current_time};
 use known_files::KnownFiles;
@@ -23,7 +24,7 @@ use line_batches::LineBatches;
 use returned_lines::{ReturnedLines, get_file_key};
 use run_coverage::RunCoverage;
 use std::hash::{BuildHasher, RandomState};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio_util::sync::CancellationToken;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -36,6 +37,7 @@ const BATCH_LINE_COUNT: u64 = 20_000;
 
 struct Follower<'a> {
     request: &'a Request,
+    started: Instant,
     /// Of the last poll that was sent.
     poll_number: u64,
     coverage: RunCoverage,
@@ -74,7 +76,7 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
     let Operation::Search { .. } = &request.operation else {
         return runner.stream(request.clone()).await;
     };
-    let start = get_current_time();
+    let (start, started) = (get_current_time(), Instant::now());
     let mut request = request.clone();
     request.options.follower_id = Some(RandomState::new().hash_one(start));
     (request.options.lists_files, request.options.revisions) = (true, false);
@@ -91,6 +93,7 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
     let oldest_time = first.batches.last_batch.last().map(|line| line.key.time);
     let mut follower = Follower {
         request: &request,
+        started,
         poll_number: 0,
         coverage: RunCoverage::new(&summary, start),
         known_files: KnownFiles::default(),
@@ -163,6 +166,7 @@ impl Follower<'_> {
             received,
             delayed_nodes,
             start_limit: self.left_out_lines.start_limit,
+            elapsed: to_micros(self.started.elapsed()),
         }));
         request
     }

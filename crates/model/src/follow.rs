@@ -22,6 +22,8 @@ pub struct FollowPoll {
     pub delayed_nodes: Vec<DelayedNode>,
     /// For a node from which no poll was received.
     pub start_limit: Option<StartLimit>,
+    /// Since the follower's start, by its timer.
+    pub elapsed: Micros,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,6 +66,8 @@ pub struct CursorSearch<'a> {
     pub window: Window,
     /// `None` reads every file from its start.
     pub cursors: Option<&'a Cursors>,
+    /// Without `cursors`, for how long the follower has run without this node.
+    pub unfollowed_duration: Micros,
     /// Those of a limited user.
     pub groups: Option<&'a [String]>,
     /// The follower has not received the previous poll.

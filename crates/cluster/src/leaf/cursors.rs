@@ -74,6 +74,9 @@ impl Leaf {
             filter,
             window: self.request.window,
             cursors: start.as_deref(),
+            // A node that has lost its cursors has a gap for that.
+            unfollowed_duration: received
+                .map_or(poll.elapsed.saturating_add(self.measure_query_age()), |_| 0),
             groups: self.statement.groups.as_deref(),
             has_missed_poll: received.is_some_and(|it| it.number.saturating_add(1) < poll.number),
             is_last: poll.is_last,

@@ -63,7 +63,8 @@ tag_struct!(FollowPoll {
     2: is_last,
     3: received,
     4: delayed_nodes,
-    5: start_limit
+    5: start_limit,
+    6: elapsed
 });
 tag_struct!(ReceivedPoll { 1: number, 2: time });
 tag_struct!(DelayedNode {

@@ -14,9 +14,11 @@ use insitu_logfiles::ReadError;
 use insitu_model::follow::{CursorSearch, Cursors, FileCursor};
 use insitu_query::Micros;
 use insitu_query::filter::{Filter, SourceFields, Target};
-use insitu_query::time::Window;
+use insitu_query::time::{SECOND, Window};
 use new_events::NewEvents;
 
+/// A first poll that comes sooner after the follower's start counts as that start.
+const MIN_UNFOLLOWED_DURATION: Micros = SECOND;
 const REPLACEMENT_DETAIL: &str = "it has replaced a followed file, and may be an edit of it or a new log, so only its later events are printed; set `overwrites = true` on its source if each write is a new log";
 const ROTATION_DETAIL: &str = "it appeared between two polls, and may be a rotation of the followed path or another writer's log; use a `path:` pattern that matches both names";
 
@@ -45,6 +47,8 @@ struct Poll<'a> {
     search: &'a CursorSearch<'a>,
     /// The cursors of the files that the snapshot lacks.
     absent_cursors: Vec<&'a FileCursor>,
+    /// The follower's start, if this is the node's first poll and it comes late.
+    unfollowed_since: Option<Micros>,
 }
 
 impl NodeSnapshot {
@@ -58,6 +62,9 @@ impl NodeSnapshot {
             snapshot: self,
             search,
             absent_cursors: absent_cursors.map(|(_, cursor)| cursor).collect(),
+            unfollowed_since: (search.cursors.is_none()
+                && search.unfollowed_duration >= MIN_UNFOLLOWED_DURATION)
+                .then(|| self.time.saturating_sub(search.unfollowed_duration)),
         };
         let problems = self.listing.problems.iter();
         let mut cursors = Cursors {
@@ -65,7 +72,14 @@ impl NodeSnapshot {
             unread_paths: problems.filter_map(|it| it.get_visible_path()).collect(),
             ..Cursors::default()
         };
-        if let Some(previous) = search.cursors {
+        let start_cursors = poll.unfollowed_since.map(|time| {
+            poll.report_unfollowed_logs(time);
+            Cursors {
+                time,
+                ..Cursors::default()
+            }
+        });
+        if let Some(previous) = search.cursors.or(start_cursors.as_ref()) {
             cursors.files = poll.report_lost_files(previous, &listed_ids, &cursors.unread_paths);
             poll.report_lost_empty_files(previous);
             poll.report_outage(previous);
@@ -114,7 +128,8 @@ impl Poll<'_> {
         successor: Option<&LogFile>,
     ) -> Result<FileCursor, ReadError> {
         let mut cursor = self.describe_file(file, successor);
-        if previous.is_none() && self.search.cursors.is_some() {
+        let is_unfollowed = (self.unfollowed_since).is_some_and(|since| cursor.modified >= since);
+        if previous.is_none() && (self.search.cursors.is_some() || is_unfollowed) {
             self.report_unseen_rotation(file)?;
         }
         if cursor.is_excluded {

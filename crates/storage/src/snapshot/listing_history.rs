@@ -7,6 +7,7 @@ use insitu_query::Micros;
 use insitu_query::time::{HOUR, SECOND, get_current_time};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 /// Listings are recorded for this long after a poll.
@@ -119,6 +120,7 @@ impl State {
             .filter(|it| it.vanished_time.is_none());
         let states = present_files.map(|file| &mut file.write_state);
         (states.chain(self.empty_files.values_mut())).for_each(|state| fired.update_state(state));
+        let mut archived_paths = HashSet::default();
         for stream in &listing.streams {
             for generation in &stream.generations {
                 let file = (self.files.entry(generation.id)).or_insert_with(|| ListedGeneration {
@@ -130,6 +132,10 @@ impl State {
                 });
                 let is_moved =
                     (file.stream.generations.iter()).all(|it| it.path != generation.path);
+                archived_paths.extend(
+                    (is_moved && generation.is_compressed)
+                        .then(|| generation.path.with_extension("")),
+                );
                 let is_stale = file.write_state == WriteState::Unknown
                     || is_moved
                     || file.vanished_time.is_some();
@@ -140,10 +146,16 @@ impl State {
                 (file.listed_time, file.vanished_time) = (now, None);
             }
         }
-        self.add_empty_files(listing, now);
+        self.add_empty_files(listing, &archived_paths, now);
     }
 
-    fn add_empty_files(&mut self, listing: &Listing, now: Micros) {
+    /// `archived_paths` are those of the files that this listing has found compressed.
+    fn add_empty_files(
+        &mut self,
+        listing: &Listing,
+        archived_paths: &HashSet<PathBuf>,
+        now: Micros,
+    ) {
         let mut earlier_files = std::mem::take(&mut self.empty_files);
         let watches = self.watches.get_or_insert_with(WriteWatches::open);
         for (path, stamp) in &listing.empty_files {
@@ -166,10 +178,14 @@ impl State {
         let paths = HashSet::from_iter(
             new_files.flat_map(|it| [&it.stream.path, &it.stream.generations[0].path]),
         );
-        let lost_paths = earlier_files
-            .into_keys()
-            .map(|(path, _)| path)
-            .filter(|path| !paths.contains(path));
+        // A copy or an archive has the content of a known generation, and is listed only once it has replaced its source.
+        let has_content = |path: &PathBuf, inode| {
+            archived_paths.contains(path)
+                || std::fs::metadata(path).is_ok_and(|it| it.ino() == inode && it.len() > 0)
+        };
+        let lost_paths = (earlier_files.into_keys())
+            .filter(|(path, inode)| !paths.contains(path) && !has_content(path, *inode))
+            .map(|(path, _)| path);
         self.lost_empty_files
             .extend(lost_paths.map(|path| (path, now)));
         let excess = self

@@ -38,6 +38,7 @@ fn generate_log(random: &mut SmallRng) -> (String, Vec<String>) {
 #[derive(Default)]
 struct Follower {
     cursors: Option<Cursors>,
+    unfollowed_duration: i64,
     /// By its first line, the last text of each event.
     events: BTreeMap<String, String>,
 }
@@ -48,6 +49,7 @@ impl Follower {
             filter: &parse_filter(FILTER).unwrap(),
             window: Window::ALL,
             cursors: self.cursors.as_ref(),
+            unfollowed_duration: self.unfollowed_duration,
             groups: None,
             has_missed_poll: false,
             is_last: false,
@@ -152,6 +154,7 @@ impl Follower {
             filter: &parse_filter(filter).unwrap(),
             window: Window::ALL,
             cursors: self.cursors.as_ref(),
+            unfollowed_duration: self.unfollowed_duration,
             groups: None,
             has_missed_poll: false,
             is_last: true,
@@ -315,6 +318,87 @@ fn lost_lines_that_leave_an_ordinary_history_have_no_gap() {
             fs::write(directory.join("empty.log"), "").unwrap();
         };
         assert_eq!(list_gaps_after(false, &truncate_empty_log), []);
+    }
+}
+
+/// Bug 1458. A poll sees the copy or the archive while it is empty, and maybe while it is incomplete.
+#[test]
+fn rotation_that_starts_as_an_empty_file_is_no_gap() {
+    let text = String::from_iter(
+        (0..50).map(|second| format!("2023-11-14T10:00:{second:02}Z INFO line\n")),
+    );
+    for (source_name, name, is_compressed_later) in [
+        ("app.log.1", "app.log.1.gz", false),
+        ("app.log", "app.log.1", false),
+        ("app.log", "app.log.1", true),
+    ] {
+        for polls_duplicate in [false, true] {
+            let logs = tempfile::tempdir().unwrap();
+            let [source_path, path] = [source_name, name].map(|name| logs.path().join(name));
+            write_log(&source_path, text.as_bytes());
+            let (store, mut follower) = (open_scanning(logs.path()), Follower::default());
+            assert_eq!(follower.read_poll(&*store, "line").0.len(), 50);
+            follower.read_poll(&*store, "line");
+            let mut assert_no_gap = |step| {
+                let result = follower.read_poll(&*store, "line");
+                assert_eq!(result, Default::default(), "{name}: {step}");
+            };
+            fs::write(&path, "").unwrap();
+            assert_no_gap("empty");
+            write_log(&path, text.as_bytes());
+            if polls_duplicate {
+                assert_no_gap("duplicate");
+            }
+            match source_name {
+                "app.log" => fs::write(&source_path, "").unwrap(),
+                _ => fs::remove_file(&source_path).unwrap(),
+            }
+            if is_compressed_later {
+                write_log(&path.with_added_extension("gz"), text.as_bytes());
+                fs::remove_file(&path).unwrap();
+            }
+            assert_no_gap("finished");
+        }
+    }
+}
+
+/// Bug 1453.
+#[test]
+fn late_first_poll_has_a_gap_only_for_what_was_lost_since_the_start() {
+    let format_line = |word| format!("{:.3} INFO {word} of the job\n", jiff::Timestamp::now());
+    let delete: fn(&Path) = |path| fs::remove_file(path).unwrap();
+    let replace: fn(&Path) = |path| {
+        fs::remove_file(path).unwrap();
+        fs::write(path.with_file_name("next.log"), "").unwrap();
+    };
+    let rotate: fn(&Path) = |path| {
+        fs::rename(path, path.with_added_extension("1")).unwrap();
+        fs::write(path, "").unwrap();
+    };
+    for (change, filter, has_gap) in [
+        (delete, "item", true),
+        (replace, "item", true),
+        (rotate, "path:*.log item", true),
+        (rotate, "item", false),
+        (|_| {}, "item", false),
+    ] {
+        let logs = tempfile::tempdir().unwrap();
+        let path = logs.path().join("job.log");
+        append_text(&path, &format_line("start"));
+        let store = open_scanning(logs.path());
+        count_matches(&*store, "start");
+        append_text(&path, &format_line("item"));
+        change(&path);
+        let mut follower = Follower {
+            unfollowed_duration: 60_000_000,
+            ..Follower::default()
+        };
+        let (lines, gaps) = follower.read_poll(&*store, filter);
+        assert_eq!(
+            (lines.len(), !gaps.is_empty()),
+            (usize::from(!has_gap), has_gap),
+            "{filter}: {gaps:?}"
+        );
     }
 }
 

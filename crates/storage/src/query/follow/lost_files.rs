@@ -90,6 +90,15 @@ impl Poll<'_> {
             .collect()
     }
 
+    /// Adds a gap for each deleted log that may have been written from `since` on, while the follower lacked this node.
+    pub(super) fn report_unfollowed_logs(&self, since: Micros) {
+        let (deletions, node) = (&self.snapshot.deletions, &self.snapshot.shared.node);
+        for path in deletions.list_written_logs(since, self.search.filter, node) {
+            let mut findings = self.snapshot.findings.lock();
+            findings.add_gap(path, self.get_unread_window(), &ReadError::Gone);
+        }
+    }
+
     pub(super) fn get_max_unlisted_duration(&self) -> Micros {
         match self.search.has_missed_poll {
             true => MAX_UNLISTED_OUTAGE_DURATION,

@@ -102,6 +102,21 @@ impl DeletionView {
         contents
     }
 
+    /// The stream's path, if it is known, of each log that may have had a match of `filter` from `since` on.
+    pub fn list_written_logs(
+        &self,
+        since: Micros,
+        filter: &Filter,
+        node: &str,
+    ) -> Vec<Option<String>> {
+        let logs = self.logs.iter().filter(|log| {
+            log.window.until > since
+                && self.is_visible(log)
+                && find_match_scope(log, &[filter], node) != MatchScope::None
+        });
+        Vec::from_iter(logs.map(|log| Some(log.details.fields.as_ref()?.stream_path.to_string())))
+    }
+
     fn is_visible(&self, log: &DeletedLog) -> bool {
         let is_allowed = match (&self.groups, &log.details.fields) {
             (Some(groups), Some(fields)) => Access::has_required_groups(groups, &fields.groups),
