@@ -6,6 +6,7 @@ The history behind the code: each problem, the options with their numbers, and w
 
 - [Access groups belong to files](design/access-groups-per-file.md)
 - [Admission and memory under overload](design/admission.md)
+- [Access groups fail closed](design/groups-fail-closed.md)
 - [One verdict for all outputs](design/one-verdict.md)
 - [Aggregates](design/aggregates.md)
 - [Alerts](design/alerts.md)
@@ -117,6 +118,7 @@ The history behind the code: each problem, the options with their numbers, and w
 - [A static binary that loads nothing from the host](design/static-binary.md)
 - [Healthy nodes that are late](design/stragglers.md)
 - [The order of a stream's files, and the times of undated lines](design/stream-order.md)
+- [Symlinks are resolved once, and never by the kernel](design/symlinks.md)
 - [systemd's journal as a source](design/systemd-journal.md)
 - [Readiness and the watchdog](design/systemd-unit.md)
 - [Template rollups](design/template-rollups.md)

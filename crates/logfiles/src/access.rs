@@ -1,8 +1,10 @@
 //! Access groups: which of them a file needs, and the part of a listing that a limited user may see.
 
 mod history;
+mod removed_content;
 
-pub(crate) use history::{Doubts, GroupHistory};
+pub(crate) use history::{Doubts, GroupHistory, PathDoubts};
+pub(crate) use removed_content::RemovedContents;
 
 use crate::catalog::Listing;
 use crate::error::{Problem, ReadError};
@@ -43,6 +45,10 @@ impl GroupSet {
         if !other.is_subset(self) {
             *self = self.0.iter().chain(&other.0).cloned().collect();
         }
+    }
+
+    pub fn remove_all(&mut self, other: &GroupSet) {
+        self.0.retain(|name| !other.0.contains(name));
     }
 
     /// Whether a user of these groups has all of `required`, which stands for the default group if it is empty.

@@ -22,6 +22,8 @@ use tempfile::NamedTempFile;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const STATE_FILE_NAME: &str = "files.state";
+/// A hard link to the state file. An earlier release replaces only the other name, so this one keeps what that release drops.
+const STATE_LINK_NAME: &str = "files.last";
 /// The seed of the state file's checksum, so that a file of another version fails it.
 const STATE_VERSION: u64 = 6;
 const CHECKPOINT_EXTENSION: &str = "checkpoints";
@@ -108,13 +110,16 @@ impl Cache {
                 Err(error) if matches!(error.kind(), NotFound | NotADirectory) => return None,
                 Err(error) => return Some(Err(CatalogError::UnreadableState { path, error })),
             };
-            let (checksum, body) = bytes.split_first_chunk()?;
-            let is_intact = u64::from_le_bytes(*checksum) == xxh3_64_with_seed(body, STATE_VERSION);
-            is_intact.then(|| Ok((modified, body.to_vec())))
+            Some(Ok((modified, verify_body(&bytes)?)))
         };
         let own = read_state(&self.state_directory, None).transpose()?;
         let copy = read_state(&self.directory, own.as_ref().map(|own| own.0)).and_then(Result::ok);
         Ok([own, copy].map(|file| file.map(|(_, body)| body)))
+    }
+
+    /// The bytes of the last state that a release after 0.4.0 has written.
+    pub fn read_linked_state(&self) -> Option<Vec<u8>> {
+        verify_body(&fs::read(self.state_directory.as_ref()?.join(STATE_LINK_NAME)).ok()?)
     }
 
     /// The bytes for [`Cache::write_state`], if anything was learned since the last call.
@@ -141,6 +146,7 @@ impl Cache {
             write_file(directory)
                 .inspect(|()| spare::reserve_space(directory, body.len()))
                 .or_else(|error| spare::write_state(directory, body).map_err(|_| error))
+                .inspect(|()| link_state(directory))
         });
         let had_failed = self.has_failed.swap(matches!(result, Some(Err(_))), SeqCst);
         if let Some(Err(error)) = &result
@@ -197,6 +203,19 @@ impl Cache {
             }
         }
     }
+}
+
+fn link_state(directory: &Path) {
+    let link_path = directory.join(STATE_LINK_NAME);
+    let _ = fs::remove_file(&link_path);
+    if let Err(error) = fs::hard_link(directory.join(STATE_FILE_NAME), link_path) {
+        tracing::debug!(%error, "cannot link the state file");
+    }
+}
+
+fn verify_body(bytes: &[u8]) -> Option<Vec<u8>> {
+    let (checksum, body) = bytes.split_first_chunk()?;
+    (u64::from_le_bytes(*checksum) == xxh3_64_with_seed(body, STATE_VERSION)).then(|| body.to_vec())
 }
 
 fn write_body(mut file: &fs::File, body: &[u8]) -> io::Result<()> {

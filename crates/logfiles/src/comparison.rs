@@ -198,6 +198,11 @@ impl<'a> Comparer<'a> {
         file.fingerprint.get_end_mark().ok_or(ReadError::Gone)
     }
 
+    /// Whether the content of `file` has `mark`. `None` if it cannot be read.
+    pub fn check_mark(&self, file: ObservedFile<'_>, mark: &ContentMark) -> Option<bool> {
+        self.check_result(self.has_mark(file, mark))
+    }
+
     fn has_mark(&self, file: ObservedFile<'_>, mark: &ContentMark) -> Result<bool, ReadError> {
         (file.fingerprint.look_up_mark(mark))
             .map_or_else(|| self.open_cursor(file)?.has_mark(mark), Ok)

@@ -1,10 +1,13 @@
 //! Expands the sources into files, and groups the files into streams by name.
 
+mod archived_namesakes;
 mod claims;
 mod closed_directories;
 mod counted_files;
+mod dangling_links;
 mod directory;
 mod failures;
+mod linked_files;
 mod namesakes;
 mod numbered_files;
 mod rivals;
@@ -21,7 +24,7 @@ use crate::mounts::MountGuard;
 use crate::names::NameRank;
 use crate::pattern::Pattern;
 use crate::reconcile::{StreamStates, find_last_change_time};
-use crate::stamp::Stamp;
+use crate::stamp::{FileId, Stamp};
 use closed_directories::ClosedDirectory;
 use directory::ParsedNames;
 use foldhash::HashMap;
@@ -66,6 +69,8 @@ pub(crate) struct Member {
     pub binary_format: Option<BinaryFormat>,
     /// Makes two discoveries differ if another file has taken the name.
     pub inode: u64,
+    /// Another user's symlink has led to the path, and only this file may be read there.
+    pub checked_id: Option<FileId>,
     pub groups: PathGroups,
     /// The real path of another stream that the file may be a rotation of.
     pub parent_stream: Option<PathBuf>,
@@ -120,8 +125,12 @@ pub(crate) struct Discovery {
     closed_directories: Vec<ClosedDirectory>,
     /// The real paths of the numbered files that no source matches, and that are other instances' logs.
     instance_paths: BTreeSet<PathBuf>,
+    /// The targets of dangling symlinks that an earlier walk has listed.
+    deleted_link_targets: BTreeSet<PathBuf>,
     /// The directories and symlinks that the result depends on. `None` if their stamps prove nothing.
     dependencies: Option<Vec<(PathBuf, Option<Stamp>)>>,
+    /// The real paths of the files whose groups hold only up to a modification time, each with that time.
+    idle_files: Vec<(PathBuf, i64)>,
     /// The mounts that the walk has seen, and the remote ones among them that it has entered.
     mount_table_version: u64,
     remote_mount_points: Vec<PathBuf>,
@@ -140,18 +149,20 @@ impl Discovery {
         let targets = link_targets.iter();
         (walk.selections).extend(targets.map(|it| (it.get_selector(), it.directory.clone())));
         walk.add_unmatched_rotations(previous);
+        let deleted_link_targets = walk.report_dangling_links();
         let unsupported_files = walk.list_unsupported_files();
         let skipped = walk.list_skipped_files();
         let (problems, mount_accesses) = walk.failures.into_problems();
         let mut streams: Vec<_> = walk.streams.into_values().collect();
         let namesakes = Namesakes::new(patterns, &walk.selections);
+        let mut idle_files = Vec::new();
         for stream in &mut streams {
             walk.claims.assign_groups(stream);
             if let Some(namesakes) = &namesakes {
                 stream
                     .members
                     .iter_mut()
-                    .for_each(|it| namesakes.assign_groups(it));
+                    .for_each(|it| namesakes.assign_groups(it, &mut idle_files));
             }
             stream
                 .members
@@ -160,7 +171,11 @@ impl Discovery {
                 stream.source_index = member.source_index;
             }
         }
+        if namesakes.is_some() {
+            archived_namesakes::assign_archived_groups(patterns, &mut streams);
+        }
         Discovery {
+            idle_files,
             streams: streams.into_iter().map(Arc::new).collect(),
             problems,
             skipped,
@@ -169,6 +184,7 @@ impl Discovery {
             olddirs: walk.olddirs,
             closed_directories: walk.closed_directories,
             instance_paths: walk.instance_paths,
+            deleted_link_targets,
             dependencies: walk
                 .is_reusable
                 .then(|| walk.dependencies.into_iter().collect()),
@@ -190,6 +206,7 @@ impl Discovery {
             is_tentative: false,
             binary_format: None,
             inode: identity.fingerprint.stamp.inode,
+            checked_id: None,
             groups: PathGroups::default(),
             parent_stream: None,
         };
@@ -248,6 +265,8 @@ impl Discovery {
                 .dependencies
                 .as_ref()
                 .is_some_and(|dependencies| dependencies.iter().all(is_unchanged))
+            && (self.idle_files.iter())
+                .all(|(path, time)| Stamp::read(path).is_ok_and(|it| it.modified <= *time))
     }
 }
 

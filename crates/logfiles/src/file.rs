@@ -13,11 +13,12 @@ pub(crate) use nul_runs::skipped_holes::{has_data_before, report_unchecked_holes
 use crate::binary::TextFile;
 use crate::mark::{ContentMark, MARK_LENGTH};
 use crate::mounts::RemoteMount;
+use crate::resolve::open_real_path;
 use crate::stamp::{Stamp, get_birth_time};
 use file_system::locks_inode_on_read;
 use page_cache::ScanReader;
 use proxy::Proxy;
-use rustix::fs::{Advice, Mode, OFlags};
+use rustix::fs::{Advice, OFlags};
 use rustix::io::Errno;
 use std::fs::File;
 use std::io;
@@ -48,6 +49,7 @@ pub(crate) struct LogFile {
 }
 
 impl LogFile {
+    /// `path` is a real path.
     pub fn open(path: &Path) -> io::Result<Arc<LogFile>> {
         LogFile::open_on_mount(path, None)
     }
@@ -163,16 +165,18 @@ struct OpenFile {
 
 impl OpenFile {
     fn open(path: &Path) -> io::Result<Arc<OpenFile>> {
-        // Without NONBLOCK, a FIFO that has taken the file's name would block the call. Discovery has resolved
-        // and checked symlinks, so NOFOLLOW refuses one that has taken the name since.
-        let flags =
-            OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::CLOEXEC | OFlags::NONBLOCK | OFlags::NOCTTY;
+        // Without NONBLOCK, a FIFO that has taken the file's name would block the call.
+        let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY;
         // Updating the access time joins a journal transaction. Only the owner and root may set NOATIME.
-        let file = match rustix::fs::open(path, flags | OFlags::NOATIME, Mode::empty()) {
-            Err(Errno::PERM) => rustix::fs::open(path, flags, Mode::empty()),
+        let file = match open_real_path(path, flags | OFlags::NOATIME) {
+            Err(Errno::PERM) => open_real_path(path, flags),
             result => result,
         };
-        let file = File::from(file?);
+        let file = File::from(match file {
+            // A symlink or a file has taken a name since discovery has resolved the path.
+            Err(Errno::LOOP | Errno::NOTDIR) => return Err(Errno::NOENT.into()),
+            result => result?,
+        });
         let stamp = Stamp::read_open_file(&file)?;
         let is_mapped = locks_inode_on_read(&file, stamp.device)?;
         if stamp.is_regular_file {

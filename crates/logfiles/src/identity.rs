@@ -20,7 +20,7 @@ mod verdicts;
 
 pub(crate) use absent::AbsentIdentities;
 pub(crate) use candidate::{SourceRules, has_dated_head};
-pub(crate) use ids::{RetiredIds, hash_first_events};
+pub(crate) use ids::RetiredIds;
 pub(crate) use update::update_identities;
 
 use crate::cache::Cache;

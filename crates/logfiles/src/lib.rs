@@ -7,7 +7,7 @@
 //! [`Catalog::list`] takes these steps:
 //!
 //! 1. `discovery` expands each source's `pattern`, and groups the files into streams by their `names`. It stays out
-//!    of the `mounts` that do not respond.
+//!    of the `mounts` that do not respond. It follows symlinks only by `resolve`, and as far as `links` allows.
 //! 2. `observe` takes a `fingerprint` of each file whose `stamp` has changed. `screening` drops the files that are no
 //!    logs.
 //! 3. `consistency` repeats both for each stream in which a file was renamed meanwhile.

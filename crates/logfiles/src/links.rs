@@ -1,51 +1,49 @@
-//! Which symlinks may be followed. Whoever can write to a log directory must not be able to expose another
+//! What another user's symlink may lead to. Whoever can write to a log directory must not be able to expose another
 //! user's file, such as the agent's credential, by linking to it.
 
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
-use std::{fs, io};
+use crate::resolve::open_entry;
+use crate::stamp::FileId;
+use rustix::fs::{CWD, FileType, Mode, OFlags};
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::path::Path;
 
-const MAX_LINK_COUNT: usize = 40;
+/// The owners of the symlinks that have led to a path, other than root and this process's user.
+#[derive(Clone, Default)]
+pub(crate) struct LinkOwners(pub Vec<u32>);
 
-/// A chain of symlinks.
-pub(crate) struct LinkChain {
-    /// The last path. It need not exist: rotation may just have renamed it.
-    pub target: PathBuf,
-    /// The owners of the links, other than root and this process's user.
-    untrusted_owners: Vec<u32>,
-}
-
-impl LinkChain {
-    /// `None` for a loop. A `path` that is no symlink is its own target.
-    pub fn resolve(path: &Path) -> Option<LinkChain> {
-        let trusted_owners = [0, rustix::process::geteuid().as_raw()];
-        let mut chain = LinkChain {
-            target: path.to_owned(),
-            untrusted_owners: Vec::new(),
-        };
-        for _ in 0..MAX_LINK_COUNT {
-            let Ok(next) = fs::read_link(&chain.target) else {
-                return Some(chain);
-            };
-            let owner = fs::symlink_metadata(&chain.target).ok()?.uid();
-            chain
-                .untrusted_owners
-                .extend((!trusted_owners.contains(&owner)).then_some(owner));
-            // Collecting drops a trailing `/` or `/.`, with which the next call would follow a link unseen.
-            chain.target = chain.target.parent()?.join(next).components().collect();
-        }
-        None
+impl LinkOwners {
+    pub fn join(&self, other: &LinkOwners) -> LinkOwners {
+        LinkOwners([&self.0[..], &other.0].concat())
     }
 
-    /// Fails unless the owner of each untrusted link also owns `path`, which was reached through the links.
-    pub fn check_access(&self, path: &Path) -> io::Result<()> {
-        for &owner in &self.untrusted_owners {
-            if fs::metadata(path)?.uid() != owner {
-                let cause =
-                    format!("the symlink belongs to user {owner}, who does not own its target");
-                return Err(io::Error::new(io::ErrorKind::PermissionDenied, cause));
-            }
+    /// Fails unless each user owns `real_path`, or owns a directory above it from which every user can read it. The result
+    /// holds only for the returned file, which is `None` if there is nothing to check.
+    pub fn check_access(&self, real_path: &Path) -> io::Result<Option<FileId>> {
+        if self.0.is_empty() {
+            return Ok(None);
         }
-        Ok(())
+        let (mut handle, mut file_id) = (None::<OwnedFd>, None);
+        let mut denied_owners = self.0.clone();
+        for name in real_path {
+            let parent = handle.as_ref().map_or(CWD, AsFd::as_fd);
+            let child = open_entry(parent, name, OFlags::empty())?;
+            let stat = rustix::fs::fstat(&child)?;
+            let public_mode = match FileType::from_raw_mode(stat.st_mode) {
+                FileType::Directory => Mode::ROTH | Mode::XOTH,
+                _ => Mode::ROTH,
+            };
+            if !Mode::from_raw_mode(stat.st_mode).contains(public_mode) {
+                denied_owners.clone_from(&self.0);
+            }
+            denied_owners.retain(|&owner| owner != stat.st_uid);
+            (handle, file_id) = (Some(child), Some((stat.st_dev, stat.st_ino)));
+        }
+        let Some(owner) = denied_owners.first() else {
+            return Ok(file_id);
+        };
+        let cause =
+            format!("a symlink on its path belongs to user {owner}, who does not own its target");
+        Err(io::Error::new(io::ErrorKind::PermissionDenied, cause))
     }
 }

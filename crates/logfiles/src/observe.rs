@@ -247,6 +247,18 @@ pub(crate) fn refresh_fingerprint(
     sources: &[SourceRules],
     cache: &Cache,
 ) -> Result<Arc<Fingerprint>, ReadError> {
+    let fingerprint = read_changed_fingerprint(member, stamp, known, sources, cache)?;
+    let is_checked = (member.checked_id).is_none_or(|id| id == fingerprint.stamp.get_file_id());
+    is_checked.then_some(fingerprint).ok_or(ReadError::Gone)
+}
+
+fn read_changed_fingerprint(
+    member: &Member,
+    stamp: Stamp,
+    known: Option<&Arc<Fingerprint>>,
+    sources: &[SourceRules],
+    cache: &Cache,
+) -> Result<Arc<Fingerprint>, ReadError> {
     if let Some(format) = member.binary_format
         && let Some(fingerprint) =
             format.read_fingerprint(&member.real_path, stamp, known, cache)?

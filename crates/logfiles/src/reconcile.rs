@@ -61,10 +61,15 @@ pub(crate) struct CatalogState {
 
 pub(crate) type StreamStates = HashMap<Arc<OsStr>, Arc<StreamState>>;
 
+pub(crate) fn list_identities(states: &StreamStates) -> impl Iterator<Item = &Identity> + Clone {
+    states.values().flat_map(|state| state.identities.values())
+}
+
 /// The latest change time of a file in `states`, in nanoseconds since the Unix epoch.
 pub(crate) fn find_last_change_time(states: &StreamStates) -> Option<i64> {
-    let identities = states.values().flat_map(|state| state.identities.values());
-    identities.map(|it| it.fingerprint.stamp.changed).max()
+    list_identities(states)
+        .map(|it| it.fingerprint.stamp.changed)
+        .max()
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -133,6 +138,7 @@ pub(crate) fn reconcile_observation(
     remove_hard_links(&mut observation.streams);
     let update = update_identities(&mut state, previous, &observation, comparer, sources);
     if update.has_changed {
+        record_removals(&mut state, previous);
         context.cache.mark_dirty();
     }
     remove_copies(&mut observation.streams, &update.copies);
@@ -214,6 +220,20 @@ fn split_stream(mut stream: Stream) -> impl Iterator<Item = Stream> {
             ..stream.clone()
         })
     })
+}
+
+/// Keeps the groups of the generations that `previous` has and `state` lacks.
+fn record_removals(state: &mut CatalogState, previous: &CatalogState) {
+    if !state.group_history.has_named_group() {
+        return;
+    }
+    let ids = HashSet::from_iter(list_identities(&state.streams).map(|it| it.id));
+    let mut removed = Vec::from_iter(list_identities(&previous.streams));
+    removed.retain(|it| !ids.contains(&it.id) && state.group_history.is_in_named_group(it.id));
+    if !removed.is_empty() {
+        let files = removed.iter().map(|it| (it.id, &*it.fingerprint));
+        Arc::make_mut(&mut state.group_history).record_removals(files);
+    }
 }
 
 fn prune_group_history(state: &mut CatalogState) {
@@ -363,6 +383,12 @@ fn update_access(
     let files = &observed.files;
     let is_beside_live_file = files.has_live_file() && !files.members[member_index].is_archived;
     let groups = observed.get_groups(member_index);
+    let real_path = &*files.members[member_index].real_path;
+    if let Some(doubts) = history.resolve_path_doubts(id, (real_path, &groups), is_beside_live_file)
+    {
+        Arc::make_mut(history).set_path_doubts(id, doubts);
+        cache.mark_dirty();
+    }
     let (access, known) = history.resolve_access(id, &groups, is_beside_live_file);
     if let Some(known) = known {
         Arc::make_mut(history).set_known_groups(id, known);

@@ -9,14 +9,16 @@ use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Component, Path, PathBuf};
+use std::sync::LazyLock;
 
 /// The kernel's limit for one path.
 const MAX_LINK_COUNT: usize = 40;
 const HANDLE_FLAGS: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
 
 pub(crate) struct ResolvedPath {
-    /// Its last component need not exist: rotation may just have renamed it.
     pub real_path: PathBuf,
+    /// The number of its last components that do not exist.
+    pub missing_name_count: usize,
     /// The owners of the symlinks on the way, other than root and this process's user.
     pub untrusted_owners: Vec<u32>,
 }
@@ -26,7 +28,7 @@ pub(crate) fn resolve_path(base: &Path, path: &Path) -> io::Result<ResolvedPath>
     let (mut real_path, mut untrusted_owners) = (base.to_owned(), Vec::new());
     let mut directory = open_real_path(base, OFlags::PATH | OFlags::DIRECTORY)?;
     let mut pending_names = Vec::from_iter(list_names_in_reverse(path));
-    let mut link_count = 0;
+    let (mut link_count, mut missing_name_count) = (0, 0);
     while let Some(name) = pending_names.pop() {
         // Without DIRECTORY, the call would not trigger an automount.
         let handle = match open_entry(&directory, &name, OFlags::DIRECTORY) {
@@ -50,13 +52,19 @@ pub(crate) fn resolve_path(base: &Path, path: &Path) -> io::Result<ResolvedPath>
                 }
                 pending_names.extend(list_names_in_reverse(&target));
             }
-            Ok(None) | Err(Errno::NOENT) if pending_names.is_empty() => real_path.push(name),
+            Err(Errno::NOENT) => {
+                missing_name_count = pending_names.len() + 1;
+                real_path.push(name);
+                real_path.extend(pending_names.drain(..).rev());
+            }
+            Ok(None) if pending_names.is_empty() => real_path.push(name),
             Ok(None) => return Err(Errno::NOTDIR.into()),
             Err(error) => return Err(error.into()),
         }
     }
     Ok(ResolvedPath {
         real_path,
+        missing_name_count,
         untrusted_owners,
     })
 }
@@ -67,7 +75,12 @@ fn list_names_in_reverse(path: &Path) -> impl Iterator<Item = OsString> {
     components.rev().map(|it| it.as_os_str().to_owned())
 }
 
-fn open_entry(directory: impl AsFd, name: &OsStr, flags: OFlags) -> Result<OwnedFd, Errno> {
+/// A descriptor for the entry `name` itself, also if that is a symlink. It allows no read.
+pub(crate) fn open_entry(
+    directory: impl AsFd,
+    name: &OsStr,
+    flags: OFlags,
+) -> Result<OwnedFd, Errno> {
     rustix::fs::openat(directory, name, flags | HANDLE_FLAGS, Mode::empty())
 }
 
@@ -85,10 +98,17 @@ fn read_link(handle: &OwnedFd) -> Result<Option<(u32, PathBuf)>, Errno> {
 pub(crate) fn open_real_path(real_path: &Path, flags: OFlags) -> Result<OwnedFd, Errno> {
     let flags = flags | OFlags::NOFOLLOW | OFlags::CLOEXEC;
     let resolve_flags = ResolveFlags::NO_SYMLINKS;
-    match rustix::fs::openat2(CWD, real_path, flags, Mode::empty(), resolve_flags) {
-        // Linux before 5.6 lacks the call, and an older seccomp profile denies it with EPERM.
-        Err(Errno::NOSYS | Errno::PERM) => open_by_components(real_path, flags),
-        result => result,
+    // Linux before 5.6 lacks the call, and an older seccomp profile denies it with EPERM.
+    static HAS_OPENAT2: LazyLock<bool> = LazyLock::new(|| {
+        rustix::fs::openat2(CWD, "/", HANDLE_FLAGS, Mode::empty(), ResolveFlags::empty())
+            .map_or_else(
+                |error| !matches!(error, Errno::NOSYS | Errno::PERM),
+                |_| true,
+            )
+    });
+    match *HAS_OPENAT2 {
+        true => rustix::fs::openat2(CWD, real_path, flags, Mode::empty(), resolve_flags),
+        false => open_by_components(real_path, flags),
     }
 }
 

@@ -2,7 +2,7 @@
 
 mod earlier_release;
 
-use crate::access::{Doubts, GroupHistory};
+use crate::access::{Doubts, GroupHistory, PathDoubts, RemovedContents};
 use crate::cache::Cache;
 use crate::config::{CatalogConfig, CatalogSource};
 use crate::decode::{CHECKPOINT_VERSION, Checkpoints};
@@ -15,6 +15,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::mem::take;
 use std::sync::Arc;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -34,6 +35,14 @@ pub(crate) struct StoredState {
     /// The format of the checkpoint files that `state` refers to.
     #[serde(deserialize_with = "deserialize_or_default")]
     checkpoint_version: u64,
+    /// The state file of 0.4.0 ends before these.
+    #[serde(deserialize_with = "deserialize_or_default")]
+    path_doubts: foldhash::HashMap<u64, PathDoubts>,
+    #[serde(deserialize_with = "deserialize_or_default")]
+    removed_contents: RemovedContents,
+    /// False if a release has written the state that drops those two.
+    #[serde(deserialize_with = "deserialize_or_default")]
+    has_all_groups: bool,
 }
 
 /// For a last field, before which an older state file ends.
@@ -54,7 +63,26 @@ impl StoredState {
             verdicts: Verdicts::clone(&state.verdicts),
             doubts: state.group_history.doubts.clone(),
             checkpoint_version: CHECKPOINT_VERSION,
+            path_doubts: state.group_history.path_doubts.clone(),
+            removed_contents: state.group_history.removed_contents.clone(),
+            has_all_groups: true,
         }
+    }
+
+    fn set_group_history(&mut self, mut history: GroupHistory) {
+        self.doubts = take(&mut history.doubts);
+        self.path_doubts = take(&mut history.path_doubts);
+        self.removed_contents = take(&mut history.removed_contents);
+        self.group_history = history;
+    }
+
+    /// Leaves the parts of the history empty.
+    fn take_group_history(&mut self) -> GroupHistory {
+        let mut history = take(&mut self.group_history);
+        history.doubts = take(&mut self.doubts);
+        history.path_doubts = take(&mut self.path_doubts);
+        history.removed_contents = take(&mut self.removed_contents);
+        history
     }
 
     /// The copy in the cache directory is newer after a rollback or a failed write, but also if it was restored from a
@@ -67,13 +95,19 @@ impl StoredState {
             .map(|own| find_last_change_time(&own.state.streams));
         let get_time = |state: &CatalogState| Some(find_last_change_time(&state.streams));
         let own = own.unwrap_or_default();
-        Ok(match postcard::from_bytes::<StoredState>(&copy_body) {
+        let state = match postcard::from_bytes::<StoredState>(&copy_body) {
             Ok(copy) if get_time(&copy.state) > own_time => copy,
             Ok(_) => own,
             Err(_) => match postcard::from_bytes(&copy_body) {
                 Ok(state) if get_time(&state) >= own_time => own.merge_earlier_release(state),
                 _ => own,
             },
+        };
+        let linked_body = (!state.has_all_groups).then(|| cache.read_linked_state());
+        let linked = (linked_body.flatten()).and_then(|body| postcard::from_bytes(&body).ok());
+        Ok(match linked {
+            Some(linked) => state.restore_dropped_groups(linked),
+            None => state,
         })
     }
 
@@ -108,12 +142,12 @@ impl StoredState {
                 }
             }
         }
-        self.group_history.doubts = self.doubts;
-        self.group_history.apply_config(group_paths);
+        let mut group_history = self.take_group_history();
+        group_history.apply_config(group_paths);
         CatalogState {
             sources_hash: hasher.finish(),
             path_hashes: Arc::new(path_hashes),
-            group_history: Arc::new(self.group_history),
+            group_history: Arc::new(group_history),
             discovery: Arc::new(Discovery::restore(self.olddirs, &self.state.streams)),
             absent_identities: self.absent_identities,
             verdicts: Arc::new(self.verdicts),

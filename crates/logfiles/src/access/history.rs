@@ -1,12 +1,15 @@
 //! Keeps the access groups of each generation through renames, compression and restarts, and those of each volume.
 
+use super::removed_content::{ContentMatch, RemovedContent, RemovedContents};
 use super::{Access, GroupSet, PathGroups};
+use crate::fingerprint::Fingerprint;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::path::Path;
 use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_64;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct GroupHistory {
@@ -16,9 +19,14 @@ pub(crate) struct GroupHistory {
     generations: HashMap<u64, KnownGroups>,
     /// By mount point.
     volumes: BTreeMap<OsString, Access>,
-    /// By ID. It is stored by [`crate::stored_state`].
+    /// By ID. This and the following are stored by [`crate::stored_state`].
     #[serde(skip)]
     pub doubts: HashMap<u64, Doubts>,
+    /// By ID.
+    #[serde(skip)]
+    pub path_doubts: HashMap<u64, PathDoubts>,
+    #[serde(skip)]
+    pub removed_contents: RemovedContents,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -38,6 +46,40 @@ pub(crate) struct Doubts {
     distinct: GroupSet,
 }
 
+/// The groups that the paths of a generation have left in doubt. It needs them until [`GroupHistory::resolve_path_doubts`] ends that.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct PathDoubts {
+    groups: GroupSet,
+    /// Of the last real path.
+    path_hash: u64,
+    /// Some of `groups` may be from an earlier path.
+    has_moved: bool,
+    /// It has moved to an exempt path, whose source says nothing about the earlier one.
+    is_permanent: bool,
+}
+
+impl Doubts {
+    pub(super) fn list_groups(&self, is_exempt: bool) -> GroupSet {
+        let distinct = self.distinct.0.iter().filter(|_| !is_exempt);
+        self.ambiguous.0.iter().chain(distinct).cloned().collect()
+    }
+
+    pub(super) fn remove_groups(&mut self, groups: &GroupSet) {
+        self.ambiguous.remove_all(groups);
+        self.distinct.remove_all(groups);
+    }
+}
+
+impl KnownGroups {
+    /// A name that only suggests a rotation does not overrule the log that the content was seen in.
+    fn select_doubts<'a>(&self, groups: &'a PathGroups) -> &'a GroupSet {
+        match self.has_known_origin {
+            true => &groups.inferred,
+            false => &groups.ambiguous,
+        }
+    }
+}
+
 impl GroupHistory {
     /// Forgets each group that has lost one of its paths, so that a change of the config can take a file out of it.
     pub fn apply_config(&mut self, group_paths: BTreeSet<(Arc<str>, u64)>) {
@@ -49,15 +91,17 @@ impl GroupHistory {
         for known in self.generations.values_mut() {
             known.has_known_origin = false;
             for set in &mut known.named_sets {
-                set.0.retain(|name| !narrowed.0.contains(name));
+                set.remove_all(&narrowed);
             }
             known.named_sets.retain(|set| !set.is_empty());
         }
         for doubts in self.doubts.values_mut() {
-            for set in [&mut doubts.ambiguous, &mut doubts.distinct] {
-                set.0.retain(|name| !narrowed.0.contains(name));
-            }
+            doubts.remove_groups(&narrowed);
         }
+        for doubts in self.path_doubts.values_mut() {
+            doubts.groups.remove_all(&narrowed);
+        }
+        self.removed_contents.remove_groups(&narrowed);
         self.volumes.clear();
         self.group_paths = group_paths;
     }
@@ -80,10 +124,10 @@ impl GroupHistory {
     ) -> (Access, Option<KnownGroups>) {
         let previous = self.generations.get(&id);
         let mut known = previous.cloned().unwrap_or_default();
-        // A name that only suggests a rotation does not overrule the log that the content was seen in.
-        let (named, ambiguous) = match known.has_known_origin {
-            true => (groups.matched.clone(), &groups.inferred),
-            false => (groups.get_named_groups(), &groups.ambiguous),
+        let ambiguous = known.select_doubts(groups);
+        let named = match known.has_known_origin {
+            true => groups.matched.clone(),
+            false => groups.get_named_groups(),
         };
         if !named.is_empty() && !known.named_sets.contains(&named) {
             known.named_sets.push(named);
@@ -95,6 +139,75 @@ impl GroupHistory {
         access.add_ambiguous_groups(ambiguous);
         access.add_ambiguous_groups(&self.list_doubts(id, groups.is_exempt));
         (access, (previous != Some(&known)).then_some(known))
+    }
+
+    /// What [`GroupHistory::set_path_doubts`] has to record for the generation `id` at `real_path`, if anything is new. A doubt
+    /// ends only at a path that the file has not left since: if a source has come to state its group, or a live file shows its log.
+    pub fn resolve_path_doubts(
+        &self,
+        id: u64,
+        (real_path, groups): (&Path, &PathGroups),
+        is_beside_live_file: bool,
+    ) -> Option<PathDoubts> {
+        let current =
+            (self.generations.get(&id)).map_or(&groups.ambiguous, |it| it.select_doubts(groups));
+        let previous = self.path_doubts.get(&id);
+        if previous.is_none() && current.is_empty() {
+            return None;
+        }
+        let path_hash = xxh3_64(real_path.as_os_str().as_encoded_bytes());
+        let mut doubts = previous.cloned().unwrap_or_default();
+        if previous.is_some_and(|it| it.path_hash != path_hash) {
+            doubts.has_moved = true;
+            doubts.is_permanent |= groups.is_exempt;
+        }
+        if !doubts.is_permanent && (groups.is_exempt || (is_beside_live_file && !doubts.has_moved))
+        {
+            doubts = PathDoubts::default();
+        }
+        doubts.path_hash = path_hash;
+        doubts.groups.insert_all(current);
+        (previous != Some(&doubts) || doubts.groups.is_empty()).then_some(doubts)
+    }
+
+    pub fn set_path_doubts(&mut self, id: u64, doubts: PathDoubts) {
+        match doubts.groups.is_empty() {
+            true => self.path_doubts.remove(&id),
+            false => self.path_doubts.insert(id, doubts),
+        };
+    }
+
+    /// Keeps the groups of each generation, by its ID and its last fingerprint, for the case that its content returns.
+    pub fn record_removals<'a>(&mut self, files: impl Iterator<Item = (u64, &'a Fingerprint)>) {
+        let create_entry = |(id, file): (u64, &Fingerprint)| {
+            let mut doubts = self.doubts.get(&id).cloned().unwrap_or_default();
+            (self.path_doubts.get(&id)).inspect(|it| doubts.ambiguous.insert_all(&it.groups));
+            let known = self.generations.get(&id).cloned().unwrap_or_default();
+            RemovedContent::new(file, known.named_sets, doubts)
+        };
+        let entries = (files.filter(|it| self.is_in_named_group(it.0))).map(create_entry);
+        self.removed_contents.add_entries(entries.collect());
+    }
+
+    /// Makes the generation `id` need the groups of the `removed` content.
+    pub fn inherit_removed_groups(
+        &mut self,
+        id: u64,
+        removed: &RemovedContent,
+        kind: ContentMatch,
+    ) {
+        if kind != ContentMatch::Same {
+            return self.add_doubts(id, &removed.list_groups(), kind == ContentMatch::Alike);
+        }
+        self.add_named_sets(id, &removed.named_sets);
+        self.add_doubts(id, &removed.doubts.ambiguous, false);
+        self.add_doubts(id, &removed.doubts.distinct, true);
+    }
+
+    fn add_named_sets(&mut self, id: u64, added_sets: &[GroupSet]) {
+        let named_sets = &mut self.generations.entry(id).or_default().named_sets;
+        named_sets.retain(|set| !added_sets.contains(set));
+        named_sets.extend_from_slice(added_sets);
     }
 
     /// Adds the groups of the generation `id` to `access`, which its path alone has given it.
@@ -135,12 +248,16 @@ impl GroupHistory {
         let known = earlier.generations.get(&earlier_id);
         self.generations
             .extend(known.map(|known| (id, known.clone())));
-        self.doubts.extend(
-            earlier
-                .doubts
-                .get(&earlier_id)
-                .map(|doubts| (id, doubts.clone())),
-        );
+        self.copy_doubts(id, earlier, earlier_id);
+    }
+
+    pub fn copy_doubts(&mut self, id: u64, earlier: &GroupHistory, earlier_id: u64) {
+        if let Some(doubts) = earlier.doubts.get(&earlier_id) {
+            self.add_doubts(id, &doubts.ambiguous, false);
+            self.add_doubts(id, &doubts.distinct, true);
+        }
+        let path_doubts = earlier.path_doubts.get(&earlier_id);
+        (self.path_doubts).extend(path_doubts.map(|doubts| (id, doubts.clone())));
     }
 
     pub fn is_in_named_group(&self, id: u64) -> bool {
@@ -158,11 +275,10 @@ impl GroupHistory {
     }
 
     fn list_doubts(&self, id: u64, is_exempt: bool) -> GroupSet {
-        let Some(doubts) = self.doubts.get(&id) else {
-            return GroupSet::default();
-        };
-        let distinct = doubts.distinct.0.iter().filter(|_| !is_exempt);
-        doubts.ambiguous.0.iter().chain(distinct).cloned().collect()
+        let mut groups =
+            (self.doubts.get(&id)).map_or_else(GroupSet::default, |it| it.list_groups(is_exempt));
+        (self.path_doubts.get(&id)).inspect(|it| groups.insert_all(&it.groups));
+        groups
     }
 
     /// The named groups and the doubts of the generation `id`.
@@ -211,9 +327,7 @@ impl GroupHistory {
             .get(&source_id)
             .cloned()
             .unwrap_or_default();
-        let named_sets = &mut self.generations.entry(id).or_default().named_sets;
-        named_sets.retain(|set| !source.named_sets.contains(set));
-        named_sets.extend(source.named_sets);
+        self.add_named_sets(id, &source.named_sets);
         self.add_doubts(id, &self.list_doubts(source_id, false), true);
     }
 
@@ -224,6 +338,7 @@ impl GroupHistory {
     pub fn retain_generations(&mut self, is_kept: impl Fn(u64) -> bool) {
         self.generations.retain(|id, _| is_kept(*id));
         self.doubts.retain(|id, _| is_kept(*id));
+        self.path_doubts.retain(|id, _| is_kept(*id));
     }
 
     /// The access to the files that were last seen on the volume at `mount_point`.

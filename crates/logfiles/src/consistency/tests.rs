@@ -25,6 +25,7 @@ fn create_member(path: PathBuf, rank: NameRank, inode: u64) -> Member {
         inode,
         groups: Default::default(),
         parent_stream: None,
+        checked_id: None,
     }
 }
 

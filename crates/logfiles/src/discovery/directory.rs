@@ -2,12 +2,14 @@
 
 use super::MAX_FILE_COUNT;
 use crate::names::{self, StemNumber};
-use crate::stamp::{Stamp, get_birth_time};
+use crate::resolve::open_real_path;
+use crate::stamp::{FileId, Stamp, get_birth_time};
 use foldhash::{HashMap, HashSet};
+use rustix::fs::{AtFlags, Dir, FileType, OFlags, statat};
+use rustix::io::Errno;
 use std::ffi::{OsStr, OsString};
-use std::fs::{self, FileType};
 use std::io;
-use std::os::unix::fs::DirEntryExt;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -84,27 +86,41 @@ impl Directory {
         self.file_names.contains(name)
     }
 
+    /// With `checked_id`, another directory that has taken the name counts as absent.
     pub fn read(
-        path: &Path,
+        real_path: &Path,
+        checked_id: Option<FileId>,
         max_entry_count: usize,
         parser: &mut NameParser<'_>,
     ) -> io::Result<Directory> {
+        let mut handle = open_directory(real_path)?;
+        if checked_id.is_some()
+            && checked_id != Some(Stamp::read_open_file(handle.fd()?)?.get_file_id())
+        {
+            return Err(io::ErrorKind::NotFound.into());
+        }
         let mut entries = Vec::new();
-        for entry in fs::read_dir(path)? {
+        while let Some(entry) = handle.read() {
             let entry = entry?;
+            let name = OsStr::from_bytes(entry.file_name().to_bytes());
+            if name == "." || name == ".." {
+                continue;
+            }
             if entries.len() == max_entry_count {
                 return Err(io::Error::other(format!(
                     "the directory has more than {max_entry_count} entries"
                 )));
             }
             let file_type = match entry.file_type() {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
-                result => result?,
+                FileType::Unknown => match statat(handle.fd()?, name, AtFlags::SYMLINK_NOFOLLOW) {
+                    Err(Errno::NOENT) => continue,
+                    result => FileType::from_raw_mode(result?.st_mode),
+                },
+                file_type => file_type,
             };
             if file_type.is_file() || file_type.is_dir() || file_type.is_symlink() {
-                let base_names = parser.list_base_names(entry.file_name());
                 entries.push(Entry {
-                    base_names,
+                    base_names: parser.list_base_names(name.to_owned()),
                     name_without_extension: None,
                     numbered_stem: None,
                     inode: entry.ino(),
@@ -121,13 +137,17 @@ impl Directory {
             .map(|entry| entry.get_name().to_owned())
             .collect();
         remove_added_extensions(&mut entries, &file_names);
-        find_numbered_stems(path, &mut entries, &file_names);
+        find_numbered_stems(real_path, &mut entries, &file_names);
         Ok(Directory {
-            real_path: fs::canonicalize(path)?,
+            real_path: real_path.to_owned(),
             entries,
             file_names,
         })
     }
+}
+
+pub(super) fn open_directory(real_path: &Path) -> io::Result<Dir> {
+    Ok(Dir::new(open_real_path(real_path, OFlags::DIRECTORY)?)?)
 }
 
 /// Gives `syslog.1.log` to the stream `syslog` if that file exists and `syslog.log` does not.
@@ -165,7 +185,7 @@ fn find_numbered_stems(path: &Path, entries: &mut [Entry], file_names: &HashSet<
     let parse_number = |entry: &Entry| {
         let name = entry.get_stream_name();
         StemNumber::parse(name)
-            .filter(|_| entry.file_type.is_file() && !rotated_streams.contains(name))
+            .filter(|_| !entry.file_type.is_dir() && !rotated_streams.contains(name))
     };
     let numbers: Vec<_> = entries.iter().map(parse_number).collect();
     let counted: HashSet<_> = numbers

@@ -2,6 +2,7 @@
 //! may be a rotation that the source does not read, which no other source may open to users who lack the group.
 
 use super::Member;
+use super::numbered_files::ROTATION_DURATION;
 use super::walk::{Selector, VisitedDirectory};
 use crate::access::GroupSet;
 use crate::names;
@@ -9,7 +10,7 @@ use crate::pattern::Pattern;
 use crate::stamp::Stamp;
 use foldhash::{HashMap, HashSet};
 use std::ffi::OsStr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 pub(super) struct Namesakes<'a> {
     /// By the real path of a directory, those that select files in it.
@@ -46,7 +47,8 @@ impl<'a> Namesakes<'a> {
     }
 
     /// Sets `is_exempt` for a member that a source with a stated group reads, and adds to its `ambiguous` groups.
-    pub fn assign_groups(&self, member: &mut Member) {
+    /// Adds its real path to `idle_files` with the modification time after which it would lose one of those.
+    pub fn assign_groups(&self, member: &mut Member, idle_files: &mut Vec<(PathBuf, i64)>) {
         let directory = member.real_path.parent().unwrap_or(&member.real_path);
         let above = directory
             .ancestors()
@@ -86,6 +88,15 @@ impl<'a> Namesakes<'a> {
                 (self.list_selectors(path))
                     .any(|it| it.source_index == reader.source_index && selects_name(it, log_name))
             };
+            let mut is_written_beside = || {
+                let Some((modified, min_time)) = read_write_times(&member.real_path, log_name)
+                else {
+                    return false;
+                };
+                idle_files
+                    .extend((modified <= min_time).then(|| (member.real_path.clone(), min_time)));
+                modified > min_time
+            };
             let is_owner = |reader: &Selector<'_>| match (
                 is_explicit(reader.source_index),
                 reader.groups.is_empty(),
@@ -93,9 +104,7 @@ impl<'a> Namesakes<'a> {
                 (true, true) => true,
                 (true, false) => !selects_live_file(reader) || log_name == member.get_name(),
                 (false, _) => {
-                    path == directory
-                        && (!selects_live_file(reader)
-                            || is_written_beside(&member.real_path, log_name))
+                    path == directory && (!selects_live_file(reader) || is_written_beside())
                 }
             };
             let is_read_as_rotation = readers.clone().next().is_none() && groups.is_exempt;
@@ -107,10 +116,14 @@ impl<'a> Namesakes<'a> {
     }
 }
 
-/// Whether the file at `path` was written since the creation of the file `live_name` beside it, unlike that one's rotation.
-fn is_written_beside(path: &Path, live_name: &OsStr) -> bool {
-    let stamps = Stamp::read(path)
-        .ok()
-        .zip(Stamp::read(&path.with_file_name(live_name)).ok());
-    stamps.is_some_and(|(own, live)| live.born.is_some_and(|born| own.modified >= born))
+/// The modification time of the file at `path`, and the latest one that a rotation of the file `live_name` beside it can have.
+/// Equal times have no order, and a writer may append to a renamed file until it has opened the next one.
+fn read_write_times(path: &Path, live_name: &OsStr) -> Option<(i64, i64)> {
+    let live_birth_time = Stamp::read(&path.with_file_name(live_name)).ok()?.born?;
+    let own = Stamp::read(path).ok()?;
+    let margin = match own.born > Some(live_birth_time) {
+        true => 0,
+        false => ROTATION_DURATION,
+    };
+    Some((own.modified, live_birth_time.saturating_add(margin)))
 }

@@ -7,7 +7,7 @@ use std::ffi::OsStr;
 use std::path::Path;
 
 /// In nanoseconds, how long a logger may take from renaming its file to creating the next.
-const ROTATION_DURATION: i64 = 2_000_000_000;
+pub(super) const ROTATION_DURATION: i64 = 2_000_000_000;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum NumberedFile {

@@ -49,7 +49,7 @@ impl<'a> Walk<'a> {
                 continue;
             }
             let path = current.path.join(entry.get_name());
-            if self.may_enter(selector, &path)
+            if self.may_enter(selector, &path, false)
                 && let Some(child) = self.read_directory(selector, &path)
             {
                 self.add_archived_files(selector, parent, &child, true, previous);
@@ -70,7 +70,8 @@ impl<'a> Walk<'a> {
         let stems = LazyCell::new(|| compile_stems(selector, parent, previous));
         for entry in &parent.directory.entries {
             let name = entry.get_name();
-            if !entry.file_type.is_dir()
+            if !(entry.file_type.is_dir()
+                || (entry.file_type.is_symlink() && names::suggests_archive(name)))
                 || entry.is_archive_directory(1)
                 || name == LOST_AND_FOUND
                 || name.as_encoded_bytes().starts_with(b".")
@@ -81,7 +82,9 @@ impl<'a> Walk<'a> {
                 parent.path.join(name),
                 parent.directory.real_path.join(name),
             );
-            if self.mounts.table.is_remote(&real_path) {
+            if self.mounts.table.is_remote(&real_path)
+                || (entry.file_type.is_symlink() && !self.may_enter(selector, &path, false))
+            {
                 continue;
             }
             let is_known = previous.olddirs.contains(real_path.as_os_str());
@@ -167,7 +170,7 @@ impl<'a> Walk<'a> {
                 .or(live_name.filter(|name| !instance_stems.contains(name)))
                 .or(selector.file.select_stream(&entry.base_names))
                 .or(stem_name)
-                .filter(|_| entry.file_type.is_file())
+                .filter(|_| !entry.file_type.is_dir())
             else {
                 continue;
             };
@@ -193,7 +196,7 @@ impl<'a> Walk<'a> {
                     true => Evidence::Strong,
                     false => Evidence::Weak,
                 };
-                self.add_rotation(selector, location, member, evidence);
+                self.add_rotation(selector, location, (child, entry), member, evidence);
                 has_rotation = true;
             }
         }
@@ -266,7 +269,7 @@ impl<'a> Walk<'a> {
                 || stem.is_being_archived
                 || (!is_claimed && previous.has_member(&location.real_path, &member))
             {
-                self.add_rotation(selector, location, member, Evidence::Weak);
+                self.add_rotation(selector, location, (visited, entry), member, Evidence::Weak);
             }
         }
         self.add_numbered_files(selector, visited, visited, |_| true);
@@ -286,8 +289,8 @@ impl<'a> Walk<'a> {
             if let Some(stem) = &entry.numbered_stem
                 && selector.selects_stem(stem)
                 && is_live(&stem.stream_name)
-                && !(self.claimed_files)
-                    .contains(&visited.directory.real_path.join(entry.get_name()))
+                && (self.locate_file(selector, visited, entry))
+                    .is_some_and(|it| !self.claimed_files.contains(&it.real_path))
             {
                 (entries_by_stem.entry(&stem.stream_name).or_default()).push(entry);
             }
@@ -303,6 +306,7 @@ impl<'a> Walk<'a> {
                         self.add_rotation(
                             selector,
                             parent.locate_stream(name),
+                            (visited, entry),
                             member,
                             Evidence::Weak,
                         );
@@ -337,13 +341,19 @@ impl<'a> Walk<'a> {
         &mut self,
         selector: Selector<'a>,
         location: StreamLocation,
-        member: Member,
+        (visited, entry): (&VisitedDirectory, &Entry),
+        mut member: Member,
         evidence: Evidence,
     ) {
-        if let Some(Err(error)) = selector.links.map(|it| it.check_access(&member.real_path)) {
-            if !self.claimed_files.contains(&member.real_path) {
-                self.report_error(selector, &member.path, error);
-            }
+        let Some(file) = self.locate_file(selector, visited, entry) else {
+            return;
+        };
+        if entry.file_type.is_symlink() {
+            // The target is not in the stream's directory.
+            (member.real_path, member.inode, member.is_archived) =
+                (file.real_path, file.inode, true);
+        }
+        if !self.check_link_owners(selector, &file.link_owners, &mut member) {
             return;
         }
         (self.claims).add_rotation(&member.real_path, selector, &location.real_path, evidence);

@@ -3,22 +3,26 @@
 use super::claims::Claims;
 use super::closed_directories::ClosedDirectory;
 use super::counted_files::find_counted_files;
-use super::directory::{Directory, Entry, NameParser, NumberedStem, ParsedNames};
+use super::dangling_links::DanglingLink;
+use super::directory::{Directory, Entry, NameParser, NumberedStem, ParsedNames, open_directory};
 use super::failures::Failures;
+use super::linked_files::Location;
 use super::unmatched::RotationFilter;
 use super::{Discovery, MAX_FILE_COUNT, Member, StreamFiles, read_dependency};
 use crate::access::{Access, GroupSet};
 use crate::binary::JournalScope;
 use crate::error::{Problem, ReadError, SkippedFile};
-use crate::links::LinkChain;
+use crate::links::LinkOwners;
 use crate::mounts::MountGuard;
 use crate::names::{self, NameRank};
 use crate::pattern::{Component, Pattern};
 use crate::stamp::Stamp;
 use foldhash::{HashMap, HashSet};
+use rustix::fs::DirEntry;
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::{fs, io};
@@ -37,18 +41,17 @@ pub(super) struct Selector<'a> {
     directories: &'a [Component],
     pub file: &'a Component,
     /// The pattern has no wildcard in its last two components.
-    names_stream: bool,
-    excluded_directory: Option<&'a Path>,
+    pub names_stream: bool,
+    pub excluded_directory: Option<&'a Path>,
     journal_scope: &'a JournalScope,
-    /// The symlinks that have led to the directory.
-    pub links: Option<&'a LinkChain>,
+    /// Of the symlinks that have led to a link's target, whose directories are visited by their real paths.
+    link_owners: Option<&'a LinkOwners>,
 }
 
 /// A stream that a symlink leads to, whose rotations may have names that no pattern matches.
 pub(super) struct LinkTarget<'a> {
-    selector: Selector<'a>,
-    stream_name: Component,
-    links: LinkChain,
+    pub selector: Selector<'a>,
+    pub stream_name: Component,
     pub directory: VisitedDirectory,
 }
 
@@ -56,7 +59,7 @@ impl LinkTarget<'_> {
     pub fn get_selector(&self) -> Selector<'_> {
         Selector {
             file: &self.stream_name,
-            links: Some(&self.links),
+            link_owners: Some(&self.directory.link_owners),
             ..self.selector
         }
     }
@@ -67,12 +70,13 @@ impl LinkTarget<'_> {
 pub(super) struct VisitedDirectory {
     pub path: PathBuf,
     pub directory: Rc<Directory>,
+    pub link_owners: LinkOwners,
 }
 
 /// The stream that a file is added to.
 pub(super) struct StreamLocation {
     pub real_path: PathBuf,
-    path: PathBuf,
+    pub path: PathBuf,
 }
 
 impl VisitedDirectory {
@@ -100,6 +104,7 @@ impl VisitedDirectory {
                 .journal_scope
                 .find_format(&self.path, entry.get_name()),
             inode: entry.inode,
+            checked_id: None,
             groups: Default::default(),
             parent_stream: None,
         }
@@ -130,7 +135,10 @@ pub(super) struct Walk<'a> {
     pub olddirs: BTreeSet<OsString>,
     pub closed_directories: Vec<ClosedDirectory>,
     pub instance_paths: BTreeSet<PathBuf>,
-    directories: HashMap<PathBuf, Option<Rc<Directory>>>,
+    /// By the path that a source gives a directory. Each is resolved once.
+    pub locations: HashMap<PathBuf, Rc<Location>>,
+    pub dangling_links: Vec<DanglingLink<'a>>,
+    directories: HashMap<PathBuf, Option<(Rc<Directory>, LinkOwners)>>,
     /// Real directories with the number of components left and whether the file component is `*`, which ends
     /// symlink loops.
     visited: HashSet<(PathBuf, usize, bool)>,
@@ -159,6 +167,8 @@ impl<'a> Walk<'a> {
             olddirs: BTreeSet::new(),
             closed_directories: Vec::new(),
             instance_paths: BTreeSet::new(),
+            locations: HashMap::default(),
+            dangling_links: Vec::new(),
             directories: HashMap::default(),
             visited: HashSet::default(),
         }
@@ -169,7 +179,7 @@ impl<'a> Walk<'a> {
         let selector = Selector {
             source_index: pattern.source_index,
             directories: &pattern.directories,
-            links: None,
+            link_owners: None,
             file: &pattern.file,
             groups: &pattern.groups,
             excluded_directory: pattern.excluded_directory.as_deref(),
@@ -180,6 +190,7 @@ impl<'a> Walk<'a> {
             ),
         };
         if self.is_reachable(selector, &pattern.root) {
+            self.add_root(selector, &pattern.root);
             self.visit_directory(selector, &pattern.root);
         }
     }
@@ -190,7 +201,7 @@ impl<'a> Walk<'a> {
             ..selector
         };
         if let [Component::Literal(name), rest @ ..] = selector.directories {
-            return self.visit_child(with_directories(rest), &path.join(name));
+            return self.visit_child(with_directories(rest), &path.join(name), true);
         }
         let Some(visited) = self.read_directory(selector, path) else {
             return;
@@ -221,9 +232,9 @@ impl<'a> Walk<'a> {
             }
             let child_path = path.join(entry.get_name());
             if !is_recursive {
-                self.visit_child(with_directories(rest), &child_path);
+                self.visit_child(with_directories(rest), &child_path, false);
             } else if !self.is_outside_walk(selector, directory, entry) {
-                self.visit_child(selector, &child_path);
+                self.visit_child(selector, &child_path, false);
             }
         }
     }
@@ -242,30 +253,15 @@ impl<'a> Walk<'a> {
             && fs::canonicalize(path).is_ok_and(is_ancestor)
     }
 
-    fn visit_child(&mut self, selector: Selector<'a>, path: &Path) {
-        if self.may_enter(selector, path) {
+    /// With `is_named`, the pattern spells out the last component of `path`.
+    fn visit_child(&mut self, selector: Selector<'a>, path: &Path, is_named: bool) {
+        if self.may_enter(selector, path, is_named) {
             self.visit_directory(selector, path);
         }
     }
 
-    /// Checks a directory below a pattern's root, where the writers of logs may create symlinks.
-    pub fn may_enter(&mut self, selector: Selector<'a>, path: &Path) -> bool {
-        if !self.is_reachable(selector, path) {
-            return false;
-        }
-        let Some(Err(error)) = LinkChain::resolve(path).map(|chain| chain.check_access(path))
-        else {
-            return true;
-        };
-        self.is_reusable = false;
-        if fs::metadata(path).map_or(true, |target| target.is_dir()) {
-            self.report_error(selector, path, error);
-        }
-        false
-    }
-
     /// False if `path` leads through a mount that does not respond, which the guard then reports.
-    fn is_reachable(&mut self, selector: Selector<'a>, path: &Path) -> bool {
+    pub fn is_reachable(&mut self, selector: Selector<'a>, path: &Path) -> bool {
         let Some(mount_point) = self.mounts.find_unresponsive_mount(path) else {
             return true;
         };
@@ -293,7 +289,7 @@ impl<'a> Walk<'a> {
             match stream_name {
                 _ if entry.file_type.is_dir() => {
                     if is_matched() {
-                        self.visit_child(selector.select_every_log(), &path());
+                        self.visit_child(selector.select_every_log(), &path(), false);
                     }
                 }
                 Some(stream_name) if entry.file_type.is_file() => {
@@ -303,14 +299,22 @@ impl<'a> Walk<'a> {
                                 || (stem.counter.is_some() && counted_files.contains(name)))
                     });
                     let stream_name = stem.map_or(stream_name, |stem| &stem.stream_name);
-                    self.add_matched_file(selector, &visited, entry, stream_name, None)
+                    let mut member = visited.create_member(selector, entry, stream_name);
+                    (self.claims).add_match(
+                        &member.real_path,
+                        selector.groups,
+                        selector.names_stream,
+                    );
+                    if self.check_link_owners(selector, &visited.link_owners, &mut member) {
+                        self.add_matched_file(selector, member, visited.locate_stream(stream_name));
+                    }
                 }
                 Some(_) if !self.is_reachable(selector, &path()) => {}
                 Some(_) if is_matched() && path().is_dir() => {
-                    self.visit_child(selector.select_every_log(), &path())
+                    self.visit_child(selector.select_every_log(), &path(), false)
                 }
                 Some(stream_name) => {
-                    self.follow_link(selector, &path(), &visited.path.join(stream_name));
+                    self.follow_link(selector, &visited, name, stream_name);
                 }
                 None => {
                     if let Some(cause) = names::describe_unreadable_log(name).filter(|_| is_any) {
@@ -324,78 +328,23 @@ impl<'a> Walk<'a> {
         self.selections.push((selector, visited));
     }
 
-    /// Adds the link's target, and the rotated files beside the target, which have no link.
-    fn follow_link(
+    pub fn add_matched_file(
         &mut self,
         selector: Selector<'a>,
-        link_path: &Path,
-        stream_path: &Path,
-    ) -> Option<()> {
-        self.add_dependency(link_path);
-        let chain = LinkChain::resolve(link_path)?;
-        let target = &chain.target;
-        let directory = self.read_directory(selector, target.parent()?)?.directory;
-        let visited = VisitedDirectory {
-            path: directory.real_path.clone(),
-            directory,
-        };
-        let target_name = target.file_name()?;
-        let stream_name = names::list_base_names(target_name).pop()?;
-        for entry in &visited.directory.entries {
-            if !entry.file_type.is_file() || entry.get_stream_name() != stream_name {
-                continue;
-            }
-            let real_path = visited.path.join(entry.get_name());
-            if let Err(error) = chain.check_access(&real_path) {
-                if !self.claimed_files.contains(&real_path) {
-                    self.report_error(selector, link_path, error);
-                }
-                continue;
-            }
-            if self.claimed_files.contains(&real_path) {
-                self.claims
-                    .add_match(&real_path, selector.groups, selector.names_stream);
-                continue;
-            }
-            let is_target = entry.get_name() == target_name;
-            let paths = [if is_target { link_path } else { &real_path }, stream_path];
-            self.add_matched_file(selector, &visited, entry, &stream_name, Some(paths));
-        }
-        self.link_targets.push(LinkTarget {
-            selector,
-            stream_name: Component::Literal(stream_name),
-            links: chain,
-            directory: visited,
-        });
-        Some(())
-    }
-
-    /// `link_paths` replaces the paths of the file and of its stream, if a symlink has led to it.
-    fn add_matched_file(
-        &mut self,
-        selector: Selector<'a>,
-        visited: &VisitedDirectory,
-        entry: &Entry,
-        stream_name: &OsStr,
-        link_paths: Option<[&Path; 2]>,
+        mut member: Member,
+        mut stream: StreamLocation,
     ) {
-        let mut member = visited.create_member(selector, entry, stream_name);
-        let mut stream = visited.locate_stream(stream_name);
-        if let Some([file_path, stream_path]) = link_paths {
-            member.path = file_path.to_owned();
-            stream.path = stream_path.to_owned();
-        }
+        let stream_name = stream.real_path.file_name().unwrap_or_default();
         member.is_tentative = matches!(selector.file, Component::Any)
             && !matches!(member.rank, NameRank::Numbered(_))
             && names::has_ambiguous_extension(stream_name);
-        let directory_name = visited.directory.real_path.file_name();
+        let directory_name = member.real_path.parent().and_then(Path::file_name);
         member.is_archived = member.rank != NameRank::Live
             && directory_name.is_some_and(names::is_archive_directory);
         if member.is_archived {
             move_to_parent(&mut stream.real_path);
             move_to_parent(&mut stream.path);
         }
-        (self.claims).add_match(&member.real_path, selector.groups, selector.names_stream);
         self.add_member(selector, stream, member);
     }
 
@@ -446,16 +395,21 @@ impl<'a> Walk<'a> {
                 return None;
             }
             self.add_dependency(path);
-            let directory = Directory::read(path, MAX_ENTRY_COUNT, &mut self.name_parser)
-                .map_err(|error| self.report_error(selector, path, error));
-            self.directories
-                .insert(path.to_owned(), directory.ok().map(Rc::new));
+            let directory = self.locate_directory(path).and_then(|location| {
+                let (real_path, parser) = (&location.real_path, &mut self.name_parser);
+                let checked_id = location.link_owners.check_access(real_path)?;
+                let directory = Directory::read(real_path, checked_id, MAX_ENTRY_COUNT, parser)?;
+                Ok((Rc::new(directory), location.link_owners.clone()))
+            });
+            let directory = directory.map_err(|error| self.report_error(selector, path, error));
+            self.directories.insert(path.to_owned(), directory.ok());
         }
         self.failures.add_selector(selector, path);
-        let directory = self.directories[path].clone()?;
+        let (directory, link_owners) = self.directories[path].clone()?;
         (selector.excluded_directory != Some(&directory.real_path)).then(|| VisitedDirectory {
             path: path.to_owned(),
             directory,
+            link_owners: link_owners.join(selector.link_owners.unwrap_or(&LinkOwners::default())),
         })
     }
 
@@ -474,10 +428,14 @@ impl<'a> Walk<'a> {
             }
             self.searched_directories.insert(path.to_owned());
             self.add_dependency(path);
-            let may_match = |entry: io::Result<fs::DirEntry>| {
-                entry.map_or(true, |entry| filter.may_be_rotation(&entry.file_name()))
+            let may_match = |entry: rustix::io::Result<DirEntry>| {
+                entry.map_or(true, |entry| {
+                    filter.may_be_rotation(OsStr::from_bytes(entry.file_name().to_bytes()))
+                })
             };
-            match fs::read_dir(path).map(|mut entries| entries.any(may_match)) {
+            let entries =
+                (self.locate_directory(path)).and_then(|it| open_directory(&it.real_path));
+            match entries.map(|mut entries| entries.any(may_match)) {
                 Ok(false) => return Ok(None),
                 Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Err(error),
                 _ => {}
@@ -491,7 +449,7 @@ impl<'a> Walk<'a> {
         self.directories.contains_key(path)
     }
 
-    fn add_dependency(&mut self, path: &Path) {
+    pub fn add_dependency(&mut self, path: &Path) {
         let stamp = read_dependency(path).ok();
         self.is_reusable &= stamp.is_none_or(|stamp| stamp.is_settled());
         self.dependencies.entry(path.to_owned()).or_insert(stamp);

@@ -5,6 +5,7 @@ use super::ids::hash_start;
 use super::{Identity, has_dated_head};
 use crate::access::{GroupHistory, GroupSet, PathGroups};
 use crate::fingerprint::find_timed_line_end;
+use crate::mark::MARK_LENGTH;
 use foldhash::HashMap;
 use std::sync::Arc;
 
@@ -33,6 +34,7 @@ impl GroupInheritance<'_, '_> {
             self.record_origin(draft.holder, self.ids[draft_index]);
             self.inherit_from_listed(draft_index, &mut source_groups);
         }
+        self.inherit_from_removed(&compared);
         let new_drafts = compared.iter().filter(|it| it.1.predecessor.is_none());
         let new_files =
             new_drafts.map(|(draft_index, draft)| (&files.files[draft.holder], *draft_index));
@@ -52,6 +54,42 @@ impl GroupInheritance<'_, '_> {
                 .filter(|&&it| files.has_key_of(assignment.drafts[it].holder, old));
             if let Some(&draft_index) = same_file.or(by_path.get(&*old.real_path)) {
                 self.pass_to_replacement(old, draft_index);
+            }
+        }
+    }
+
+    /// Passes the groups of content that an earlier listing has lost to those of `drafts` whose head is new.
+    fn inherit_from_removed(&mut self, drafts: &[(usize, &Draft<'_>)]) {
+        let (assignment, files) = (self.assignment, self.assignment.files);
+        let removed_contents = self.history.removed_contents.clone();
+        let new_files = (drafts.iter())
+            .filter(|(_, draft)| draft.predecessor.is_none() || self.is_extended(draft))
+            .map(|(index, draft)| (*index, &**files.files[draft.holder].file.fingerprint));
+        for (draft_index, removed) in removed_contents.find_candidates(new_files) {
+            let (draft, id) = (&assignment.drafts[draft_index], self.ids[draft_index]);
+            let file = files.files[draft.holder].file;
+            let Some(head) = removed.find_shared_head(file.fingerprint) else {
+                continue;
+            };
+            let groups = removed.list_groups();
+            let own_groups = (self.get_path_groups)(draft.holder).get_named_groups();
+            // Bytes that a known file shows without these groups, such as a banner, are no evidence of a copy.
+            let shows_bytes = |other: usize| {
+                let known = (assignment.draft_indexes[other])
+                    .and_then(|it| assignment.drafts[it].predecessor.as_deref());
+                known.is_some_and(|it| {
+                    it.fingerprint.head.starts_with(head)
+                        && !groups.is_subset(&self.history.list_recorded_groups(it.id))
+                        && (head.len() < MARK_LENGTH
+                            || files.compare_samples(draft.holder, other).is_some())
+                })
+            };
+            if !groups.is_subset(&own_groups)
+                && !files.list_alike(head).any(shows_bytes)
+                && let Some(kind) = removed
+                    .classify_file(file.fingerprint, |it| files.comparer.check_mark(file, it))
+            {
+                Arc::make_mut(self.history).inherit_removed_groups(id, removed, kind);
             }
         }
     }

@@ -50,7 +50,7 @@ pub(super) fn retire_id(retired_ids: &mut RetiredIds, id: u64, file: &Fingerprin
 }
 
 /// Covers the head up to its second line with a time, since the first may be a banner with the time of a build.
-pub(crate) fn hash_first_events(id: u64, file: &Fingerprint) -> u64 {
+fn hash_first_events(id: u64, file: &Fingerprint) -> u64 {
     let head = &*file.head;
     let first_end = find_timed_line_end(head).unwrap_or(head.len());
     let length = first_end + find_timed_line_end(&head[first_end..]).unwrap_or(0);

@@ -1,9 +1,11 @@
 //! Takes over the state that an earlier release has written, before an upgrade or during a rollback.
 
 use super::StoredState;
+use crate::access::GroupHistory;
 use crate::fingerprint::Fingerprint;
-use crate::identity::{Identity, Verdicts, has_dated_head, hash_first_events};
-use crate::reconcile::CatalogState;
+use crate::identity::{Identity, Verdicts, has_dated_head};
+use crate::mark::MARK_LENGTH;
+use crate::reconcile::{CatalogState, list_identities};
 use foldhash::{HashMap, HashSet};
 use std::sync::Arc;
 
@@ -13,19 +15,14 @@ const MIN_SAMPLED_OFFSET: u64 = 64 << 20;
 impl StoredState {
     /// `state`, which an earlier release has written after this one, with what only this one knows.
     pub(super) fn merge_earlier_release(mut self, mut state: CatalogState) -> StoredState {
-        self.group_history.doubts = std::mem::take(&mut self.doubts);
+        let own_history = self.take_group_history();
         let own_identities = (self.state.streams.values()).flat_map(|stream| &stream.identities);
         let by_id = HashMap::from_iter(own_identities.clone().map(|(_, it)| (it.id, it)));
-        let distinctive = own_identities
-            .clone()
-            .filter(|(_, it)| has_dated_head(&it.fingerprint));
-        let by_events = HashMap::from_iter(
-            distinctive.map(|(_, it)| (hash_first_events(0, &it.fingerprint), it)),
-        );
         let by_file_id = HashMap::from_iter(own_identities);
         let identities = state.streams.values().flat_map(|it| it.identities.values());
         let mut listed_ids = HashSet::from_iter(identities.map(|identity| identity.id));
-        let mut group_history = self.group_history.clone();
+        let mut group_history = own_history.clone();
+        let mut continued_ids = HashMap::default();
         for stream in state.streams.values_mut().map(Arc::make_mut) {
             stream
                 .fingerprints
@@ -38,14 +35,6 @@ impl StoredState {
                     .into_iter()
                     .chain(by_file_id.get(file_id));
                 let Some(own) = candidates.copied().find(|own| is_continued(own, identity)) else {
-                    // The file may have been renamed and compressed. Its source must be gone, since a logger can write each
-                    // record to two logs.
-                    if let Some(own) = by_events.get(&hash_first_events(0, &identity.fingerprint))
-                        && !listed_ids.contains(&own.id)
-                        && is_continued(own, identity)
-                    {
-                        group_history.inherit_groups(identity.id, own.id);
-                    }
                     continue;
                 };
                 // Without an index, the earlier release has derived another ID for a file that had been renamed.
@@ -54,17 +43,73 @@ impl StoredState {
                 if is_same_content && listed_ids.insert(own.id) {
                     (identity.id, identity.revision) = (own.id, own.revision);
                 }
-                group_history.copy_known_groups(identity.id, &self.group_history, own.id);
+                continued_ids.insert(identity.id, own.id);
+                group_history.copy_known_groups(identity.id, &own_history, own.id);
                 Arc::make_mut(&mut identity.write_history).prepend_history(&own.write_history);
             }
         }
+        let states = (&self.state, &state);
+        pass_removed_groups(&mut group_history, own_history, states, &continued_ids);
+        self.set_group_history(group_history);
         StoredState {
             state,
-            doubts: group_history.doubts.clone(),
-            group_history,
             verdicts: Verdicts::default(),
             checkpoint_version: 0,
             ..self
+        }
+    }
+
+    /// This state, which 0.3.0 or 0.4.0 has written after `own`, with the access groups that only `own` has.
+    pub(super) fn restore_dropped_groups(mut self, mut own: StoredState) -> StoredState {
+        let (mut history, mut own_history) = (self.take_group_history(), own.take_group_history());
+        own_history.apply_config(history.get_group_paths().clone());
+        let by_id = HashMap::from_iter(list_identities(&own.state.streams).map(|it| (it.id, it)));
+        let mut continued_ids = HashMap::default();
+        for identity in list_identities(&self.state.streams) {
+            if (by_id.get(&identity.id)).is_some_and(|own| is_continued(own, identity)) {
+                continued_ids.insert(identity.id, identity.id);
+                history.copy_doubts(identity.id, &own_history, identity.id);
+            }
+        }
+        let states = (&own.state, &self.state);
+        pass_removed_groups(&mut history, own_history, states, &continued_ids);
+        self.set_group_history(history);
+        self
+    }
+}
+
+/// Gives each file of `later_state` that is new to this release the groups of the content in `own_history` that is gone.
+/// `continued_ids` maps the IDs of the other files to those in `own_state`.
+fn pass_removed_groups(
+    history: &mut GroupHistory,
+    mut own_history: GroupHistory,
+    (own_state, later_state): (&CatalogState, &CatalogState),
+    continued_ids: &HashMap<u64, u64>,
+) {
+    let kept_ids = HashSet::from_iter(continued_ids.values());
+    let (kept, removed): (Vec<_>, Vec<_>) =
+        list_identities(&own_state.streams).partition(|it| kept_ids.contains(&it.id));
+    own_history.record_removals(removed.iter().map(|it| (it.id, &*it.fingerprint)));
+    history.removed_contents = own_history.removed_contents.clone();
+    let mut new_files = Vec::from_iter(list_identities(&later_state.streams));
+    new_files.retain(|it| !continued_ids.contains_key(&it.id));
+    let files = new_files.iter().map(|it| &*it.fingerprint).enumerate();
+    for (index, removed) in own_history.removed_contents.find_candidates(files) {
+        let (id, file) = (new_files[index].id, &new_files[index].fingerprint);
+        // As in `GroupInheritance::inherit_from_removed`, but without a read.
+        let shows_bytes = |head: &[u8], other: &Identity| {
+            head.len() < MARK_LENGTH
+                && other.fingerprint.head.starts_with(head)
+                && !own_history.is_in_named_group(other.id)
+        };
+        if let Some(head) = removed.find_shared_head(file)
+            && !removed
+                .list_groups()
+                .is_subset(&history.list_named_groups(id))
+            && !kept.iter().any(|it| shows_bytes(head, it))
+            && let Some(kind) = removed.classify_file(file, |it| file.look_up_mark(it))
+        {
+            history.inherit_removed_groups(id, removed, kind);
         }
     }
 }
@@ -144,21 +189,47 @@ mod tests {
 
     #[test]
     fn log_that_moves_to_a_new_inode_during_a_rollback_keeps_its_group() {
-        let directory = tempfile::tempdir().unwrap();
-        let root = directory.path();
-        let text = "2027-01-07T10:00:00Z first\n2027-01-07T10:00:01Z second\n";
-        fs::write(root.join("a.log"), text).unwrap();
-        list_file(root, true);
-        fs::write(root.join("saved.log"), text).unwrap();
-        fs::remove_file(root.join("a.log")).unwrap();
-        fs::remove_dir_all(root.join("index")).unwrap();
-        run_earlier_release(root);
-        assert!(
-            !list_file(root, true)
-                .access
-                .get_required_groups()
-                .is_empty()
-        );
+        let dated_text = "2027-01-07T10:00:00Z first\n2027-01-07T10:00:01Z second\n";
+        for text in [dated_text, "first\nsecond\n"] {
+            let directory = tempfile::tempdir().unwrap();
+            let root = directory.path();
+            fs::write(root.join("a.log"), text).unwrap();
+            list_file(root, true);
+            fs::write(root.join("saved.log"), text).unwrap();
+            fs::remove_file(root.join("a.log")).unwrap();
+            fs::remove_dir_all(root.join("index")).unwrap();
+            run_earlier_release(root);
+            let file = list_file(root, true);
+            assert!(!file.access.get_required_groups().is_empty(), "{text}");
+        }
+    }
+
+    /// 0.3.0 and 0.4.0 write both state files, without the last fields.
+    #[test]
+    fn log_keeps_its_group_through_a_release_that_drops_the_doubts() {
+        for is_moved_before in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let root = directory.path();
+            fs::write(root.join("a.log"), "first\nsecond\n").unwrap();
+            list_file(root, true);
+            fs::write(root.join("saved.log"), "first\nsecond\n").unwrap();
+            fs::remove_file(root.join("a.log")).unwrap();
+            if is_moved_before {
+                list_file(root, true);
+            }
+            list_file(root, false);
+            let cache = Cache::open(Some(root.join("index")), None);
+            let own = StoredState::load(&cache).unwrap();
+            let fields = (own.state, own.group_history, own.olddirs, own.path_hashes);
+            cache.write_state(&postcard::to_vec(&fields).unwrap());
+            fs::rename(
+                root.join("index/files.state"),
+                root.join("state/files.state"),
+            )
+            .unwrap();
+            let file = list_file(root, true);
+            assert!(!file.access.get_required_groups().is_empty());
+        }
     }
 
     #[test]

@@ -401,6 +401,7 @@ fn a_generation_keeps_its_groups_until_the_group_loses_a_path() {
 #[test]
 fn an_instance_log_that_is_compressed_does_not_pass_to_another_group() {
     let directory = create_logs("a.log a-1.log");
+    directory.mark_written_later("a-1.log");
     let catalog = open_catalog(&directory, &["a.log partner", "*.log"]);
     assert_views(&directory, &catalog, ["a.log", "a-1.log"]);
     directory.compress("a-1.log", "a-1.log.gz");

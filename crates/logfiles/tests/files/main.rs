@@ -2,6 +2,7 @@
 //! written.
 
 mod access;
+mod access_histories;
 mod access_rules;
 mod assumptions;
 mod compression;
@@ -17,5 +18,6 @@ mod repeats;
 mod rotation;
 mod state;
 mod support;
+mod symlinks;
 mod undated;
 mod unread_logs;

@@ -6,6 +6,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::fs;
 use std::process::Stdio;
+use std::time::{Duration, SystemTime};
 
 const TRACE_ID: &str = "4bf92f3577b34da6a3ce929d0e0e4736";
 const SINCE: &str = "--since=2020-01-01T00:00:00Z";
@@ -159,6 +160,9 @@ fn files_with_similar_names_stay_in_their_own_groups() {
         write_log(name, name);
     }
     write_log("2024-05/shop.log.1", "shop.log.1");
+    // A file that was last written when `shop.log` was created may be its rotation.
+    let instance_log = fs::File::open(installation.get_path("a/logs/shop-1.log")).unwrap();
+    (instance_log.set_modified(SystemTime::now() + Duration::from_secs(3))).unwrap();
     installation.deploy_node("a");
     for (group, expected) in expected_names {
         let client = add_user(&installation, group, &["--groups", group]);
