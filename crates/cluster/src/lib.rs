@@ -41,6 +41,7 @@ mod round_durations;
 mod round_timing;
 mod service;
 mod session;
+mod shared_arguments;
 mod state_file;
 
 pub use config::{AgentConfig, Limits, Metrics};

@@ -124,8 +124,11 @@ impl Pass<'_> {
                 max_bytes: 0,
                 max_branch_bytes: 0,
             };
-            self.gather(operator, nodes.into_iter().map(|node| (node, Vec::new())))
-                .await;
+            self.gather(
+                operator,
+                nodes.into_iter().map(|node| (node, Default::default())),
+            )
+            .await;
         }
         let has_failed =
             |&node: &NodeIndex| self.calls.nodes.get_loss(node) == Some(GapReason::Damaged);

@@ -14,6 +14,9 @@ use insitu_protocol::{
 };
 use parking_lot::Mutex;
 
+/// The distinct arguments of one call that each further one is compared with.
+const MAX_SHARED_ARGUMENTS: usize = 8;
+
 /// What a round asks, apart from its targets.
 pub(super) struct RoundRequest {
     pub round: Round,
@@ -220,17 +223,19 @@ impl Pass<'_> {
         let live = arguments
             .into_iter()
             .filter(|(node, _)| self.manifest.is_live(*node));
-        // The nodes of one call usually have the same argument, which may have hundreds of links.
-        let mut previous: Option<(A, Bytes)> = None;
+        // The nodes of one call usually have a few distinct arguments, which may have thousands of links.
+        let mut encoded: Vec<(A, Bytes)> = Vec::new();
         let build_target = |(node, argument)| {
-            previous.take_if(|(known, _)| *known != argument);
-            let (_, bytes) = previous.get_or_insert_with(|| {
+            let known = encoded.iter().find(|(known, _)| *known == argument);
+            let bytes = known.map(|(_, bytes)| bytes.clone()).unwrap_or_else(|| {
                 let bytes = encode(&argument);
-                (argument, bytes)
+                encoded.truncate(MAX_SHARED_ARGUMENTS - 1);
+                encoded.push((argument, bytes.clone()));
+                bytes
             });
             Target {
                 frontier: self.manifest.get_frontier(node),
-                argument: bytes.clone(),
+                argument: bytes,
                 ..Target::new(node)
             }
         };

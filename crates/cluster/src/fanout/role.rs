@@ -3,6 +3,7 @@
 use super::link::call_route;
 use super::{Route, Tree, Updates};
 use crate::liveness::Contact;
+use crate::shared_arguments::share_arguments;
 use futures::{StreamExt, stream};
 use insitu_model::coverage::GapReason;
 use insitu_protocol::race::Race;
@@ -131,6 +132,7 @@ impl HedgedRole {
             }
         };
         self.remote_attempt_count += 1;
+        share_arguments(&mut call.targets, call.task.feature_level);
         let round_trip = tree.estimate_round_trip(route.node) * call.count_round_trips();
         let signals = call_route(tree, route, call, MAX_POLL_PERIOD, Arc::default());
         self.race

@@ -10,6 +10,7 @@ use super::routes::Detour;
 use super::topology::Subtree;
 use super::{Host, Route, Topology, Updates};
 use crate::liveness::Contact;
+use crate::shared_arguments::resolve_arguments;
 use futures::StreamExt;
 use futures::stream::{self, SelectAll};
 use insitu_model::coverage::GapReason;
@@ -109,6 +110,7 @@ impl Tree {
 
     /// Has each target of `call` run its task. `contact` follows this node's own caller.
     pub fn call(self: &Arc<Self>, mut call: Call, contact: &Arc<Contact>) -> Updates {
+        resolve_arguments(&mut call.targets);
         let own_node = self.host.get_own_node();
         let mut subtrees: BTreeMap<Subtree, Vec<Target>> = BTreeMap::new();
         let mut leaves = Vec::new();

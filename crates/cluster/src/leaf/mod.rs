@@ -55,7 +55,7 @@ pub(crate) use reply::Reply;
 pub(crate) use selection::{Selection, SelectionKey, SemiJoinFilter};
 pub(crate) use selections::ENCODED_TUPLE_BYTES;
 pub(crate) use slicer::Slicing;
-pub(crate) use trace_lines::TraceSet;
+pub(crate) use trace_lines::{MemberList, TraceSet};
 
 use crate::job_timing::{JobTimer, JobTimes};
 use crate::resources::Resources;

@@ -12,7 +12,12 @@ use insitu_query::Micros;
 use insitu_query::ids::{IdFields, KEY_RANK, LoggedId};
 use insitu_query::time::Window;
 use parking_lot::Mutex;
+use std::borrow::Cow;
 use std::ops::ControlFlow;
+use std::sync::Arc;
+
+/// The members of a [`TraceSet`] that one node may have events of. Many nodes share one list.
+pub(crate) type MemberList = Arc<Vec<Member>>;
 
 /// The traces of one fetch.
 #[derive(Clone)]
@@ -106,7 +111,10 @@ impl Leaf {
             &self.statement.fields.ids,
             (&traces.list_fingerprints(), members),
             narrow_window(self.get_timeline_window(), range),
-            visit,
+            &|trace, parsed| {
+                visit(trace, parsed);
+                self.report_progress()
+            },
         );
     }
 
@@ -117,7 +125,7 @@ impl Leaf {
         traces: (&TraceSet, &[Member]),
         range: Window,
         initial: State,
-        add_line: impl Fn(&mut State, u64, Line) -> ControlFlow<()> + Sync,
+        add_line: impl Fn(&mut State, u64, Cow<'_, Line>) -> ControlFlow<()> + Sync,
     ) -> State {
         let state = Mutex::new(initial);
         self.visit_trace_lines(traces, range, &|fingerprint, line| {
@@ -131,7 +139,7 @@ impl Leaf {
         &self,
         (traces, members): (&TraceSet, &[Member]),
         range: Window,
-        visit: &(dyn Fn(u64, Line) -> ControlFlow<()> + Sync),
+        visit: &(dyn Fn(u64, Cow<'_, Line>) -> ControlFlow<()> + Sync),
     ) {
         let visit: VisitParsedLine<'_> = &|fingerprint, line, _| visit(fingerprint, line);
         self.visit_parsed_trace_lines((traces, members), range, true, visit);
@@ -156,8 +164,17 @@ impl Leaf {
             &self.statement.fields.ids,
             (&traces.list_fingerprints(), members),
             (window, &scans),
-            visit,
+            &|trace, line, parsed| {
+                visit(trace, line, parsed)?;
+                self.report_progress()
+            },
         );
+    }
+
+    /// Yields and checks for a cancellation between two traces of one event, which may have thousands.
+    fn report_progress(&self) -> ControlFlow<()> {
+        self.work.report_progress();
+        (self.check_cancellation()).map_or(ControlFlow::Break(()), ControlFlow::Continue)
     }
 }
 

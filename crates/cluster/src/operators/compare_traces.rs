@@ -1,7 +1,9 @@
 //! The rounds of `insitu compare PATTERN`: draw the baseline's IDs, and read the fields of a set of traces.
 
 use super::compare_events::{Side, collect_features};
-use crate::leaf::{Leaf, NodeCall, Operator, OutputSize, Reply, TraceSet, narrow_window};
+use crate::leaf::{
+    Leaf, MemberList, NodeCall, Operator, OutputSize, Reply, TraceSet, narrow_window,
+};
 use foldhash::HashMap;
 use insitu_join::links::Member;
 use insitu_model::causes::features::Features;
@@ -163,14 +165,14 @@ impl Operator for ReadTraceFeatures {
         OutputSize::Measured(|output| output.features.measure_size());
     const IS_WORTH_HOLDING: bool = true;
     /// Those of the traces that the node may have events of.
-    type Argument = Vec<Member>;
+    type Argument = MemberList;
     type Output = TraceFeatures;
 
-    fn is_allowed(&self, _: &Vec<Member>, operation: &Operation, _: &Inventory) -> bool {
+    fn is_allowed(&self, _: &MemberList, operation: &Operation, _: &Inventory) -> bool {
         matches!(operation, Operation::Traces { .. })
     }
 
-    async fn run(self, call: NodeCall, members: Vec<Member>) -> Result<Block, GapReason> {
+    async fn run(self, call: NodeCall, members: MemberList) -> Result<Block, GapReason> {
         let members = Arc::new(members);
         let read = move |operator: &Self, leaf: &Leaf, range| {
             Ok(read_features(operator, &members, leaf, range).into())

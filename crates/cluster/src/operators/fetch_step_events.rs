@@ -1,6 +1,6 @@
 //! Reads only what the evaluator needs of a trace that is too large to fetch whole.
 
-use crate::leaf::{Leaf, NodeCall, Operator, OutputSize, Reply, TraceSet};
+use crate::leaf::{Leaf, MemberList, NodeCall, Operator, OutputSize, Reply, TraceSet};
 use insitu_join::TraceEvent;
 use insitu_join::links::Member;
 use insitu_model::coverage::{GapReason, Round};
@@ -85,18 +85,18 @@ impl Operator for FetchStepEvents {
     const ROUND: Round = Round::Fetch;
     const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Bounded;
     /// Those of the traces that the node may have events of.
-    type Argument = Vec<Member>;
+    type Argument = MemberList;
     type Output = Vec<TraceEvent>;
 
-    fn is_allowed(&self, _: &Vec<Member>, operation: &Operation, _: &Inventory) -> bool {
+    fn is_allowed(&self, _: &MemberList, operation: &Operation, _: &Inventory) -> bool {
         TraceSet::is_allowed(operation)
     }
 
-    fn get_traces<'a>(&'a self, members: &'a Vec<Member>) -> Option<(&'a TraceSet, &'a [Member])> {
+    fn get_traces<'a>(&'a self, members: &'a MemberList) -> Option<(&'a TraceSet, &'a [Member])> {
         Some((&self.0, members))
     }
 
-    async fn run(self, call: NodeCall, members: Vec<Member>) -> Result<Block, GapReason> {
+    async fn run(self, call: NodeCall, members: MemberList) -> Result<Block, GapReason> {
         let read_events = move |operator: &Self, leaf: &Leaf, range| {
             let share = operator.1.map_or(MAX_STEP_EVENTS, |share| share as usize);
             let (kept, _) = leaf.fold_trace_lines(

@@ -1,6 +1,6 @@
 //! Reads the lines of the traces that qualified. They travel in text frames, which only the client decodes.
 
-use crate::leaf::{Leaf, NodeCall, Operator, OutputSize, Reply, Slicing, TraceSet};
+use crate::leaf::{Leaf, MemberList, NodeCall, Operator, OutputSize, Reply, Slicing, TraceSet};
 use insitu_join::links::Member;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
@@ -65,18 +65,18 @@ impl Operator for FetchTraces {
     const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Bounded;
     const IS_MERGE_CHEAP: bool = true;
     /// Those of the traces that the node may have events of.
-    type Argument = Vec<Member>;
+    type Argument = MemberList;
     type Output = FetchedLines;
 
-    fn is_allowed(&self, _: &Vec<Member>, operation: &Operation, _: &Inventory) -> bool {
+    fn is_allowed(&self, _: &MemberList, operation: &Operation, _: &Inventory) -> bool {
         TraceSet::is_allowed(operation)
     }
 
-    fn get_traces<'a>(&'a self, members: &'a Vec<Member>) -> Option<(&'a TraceSet, &'a [Member])> {
+    fn get_traces<'a>(&'a self, members: &'a MemberList) -> Option<(&'a TraceSet, &'a [Member])> {
         Some((&self.traces, members))
     }
 
-    async fn run(self, call: NodeCall, members: Vec<Member>) -> Result<Block, GapReason> {
+    async fn run(self, call: NodeCall, members: MemberList) -> Result<Block, GapReason> {
         // The first round of a lookup has no members.
         let block = if members.is_empty() {
             let read =
@@ -131,7 +131,7 @@ fn fetch_lines(
             return ControlFlow::Break(());
         }
         output.add_extent(Window::at(line.key.time));
-        writer.add_line(fingerprint, line);
+        writer.add_line(fingerprint, line.into_owned());
         ControlFlow::Continue(())
     });
     let (output, writer) = state.into_inner();

@@ -23,8 +23,10 @@ pub(crate) struct FindLinks<const IS_FOR_FETCH: bool> {
     pub link_set: Option<u64>,
     /// The caller can do without these links, so a node that has too many sends an empty frame and stays in the query.
     pub has_fallback: bool,
+    /// With `has_fallback`, the frames of all targets are replaced by an empty one if they exceed this.
+    pub max_bytes: Option<u64>,
 }
-tag_struct!(impl[const IS_FOR_FETCH: bool] FindLinks<IS_FOR_FETCH> { 1: request, 2: window, 3: link_set, 4: has_fallback });
+tag_struct!(impl[const IS_FOR_FETCH: bool] FindLinks<IS_FOR_FETCH> { 1: request, 2: window, 3: link_set, 4: has_fallback, 5: max_bytes });
 
 impl<const IS_FOR_FETCH: bool> Operator for FindLinks<IS_FOR_FETCH> {
     const TAG: u32 = if IS_FOR_FETCH { 34 } else { 33 };
@@ -85,6 +87,12 @@ impl<const IS_FOR_FETCH: bool> Operator for FindLinks<IS_FOR_FETCH> {
 
     fn merge(&self, reply: &mut Reply<LinkReply>, other: LinkReply, _: &[Node]) {
         reply.output.merge(other);
+        if let Some(max_bytes) = self.max_bytes
+            && let Some(first) = reply.frames.first()
+            && (reply.frames.iter().map(|it| it.bytes.len() as u64)).sum::<u64>() > max_bytes
+        {
+            reply.frames = vec![Frame::new(first.header.node, FrameKind::Binary, Vec::new())];
+        }
     }
 
     fn get_window(&self, leaf: &Leaf) -> Window {

@@ -199,6 +199,7 @@ impl Owner<'_> {
                     window,
                     link_set: None,
                     has_fallback: false,
+                    max_bytes: None,
                 };
                 let reply = self.pull(operator, targets).await?;
                 (reply.output, reply.frames)

@@ -1,6 +1,6 @@
 //! Finds each trace's ID and size, for traces that do not fit one fetch or that tie in their match time.
 
-use crate::leaf::{Leaf, NodeCall, Operator, OutputSize, Reply, TraceSet};
+use crate::leaf::{Leaf, MemberList, NodeCall, Operator, OutputSize, Reply, TraceSet};
 use insitu_join::links::Member;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
@@ -20,19 +20,19 @@ impl Operator for MeasureTraces {
     const ROUND: Round = Round::Fetch;
     const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Bounded;
     /// Those of the traces that the node may have events of.
-    type Argument = Vec<Member>;
+    type Argument = MemberList;
     /// By fingerprint.
     type Output = BTreeMap<u64, TraceSize>;
 
-    fn is_allowed(&self, _: &Vec<Member>, operation: &Operation, _: &Inventory) -> bool {
+    fn is_allowed(&self, _: &MemberList, operation: &Operation, _: &Inventory) -> bool {
         TraceSet::is_allowed(operation)
     }
 
-    fn get_traces<'a>(&'a self, members: &'a Vec<Member>) -> Option<(&'a TraceSet, &'a [Member])> {
+    fn get_traces<'a>(&'a self, members: &'a MemberList) -> Option<(&'a TraceSet, &'a [Member])> {
         Some((&self.0, members))
     }
 
-    async fn run(self, call: NodeCall, members: Vec<Member>) -> Result<Block, GapReason> {
+    async fn run(self, call: NodeCall, members: MemberList) -> Result<Block, GapReason> {
         call.read_store(self, move |operator, leaf, range| {
             Ok(measure_traces(leaf, (&operator.0, &members), range).into())
         })

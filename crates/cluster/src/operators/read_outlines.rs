@@ -1,7 +1,7 @@
 //! Reads what places the events of some traces in their timelines, without their text, for `--by first_error`.
 //! [`super::read_spans`] does that at a fraction of the cost, but needs feature level 3, and reads no part of a huge trace.
 
-use crate::leaf::{Leaf, NodeCall, Operator, OutputSize, Reply, TraceSet};
+use crate::leaf::{Leaf, MemberList, NodeCall, Operator, OutputSize, Reply, TraceSet};
 use bytes::Bytes;
 use insitu_join::links::Member;
 use insitu_model::aggregate::pack_elements;
@@ -53,14 +53,14 @@ impl Operator for ReadOutlines {
     const ROUND: Round = Round::Fetch;
     const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Bounded;
     /// Those of the traces that the node may have events of.
-    type Argument = Vec<Member>;
+    type Argument = MemberList;
     type Output = Outlines;
 
-    fn is_allowed(&self, _: &Vec<Member>, operation: &Operation, _: &Inventory) -> bool {
+    fn is_allowed(&self, _: &MemberList, operation: &Operation, _: &Inventory) -> bool {
         matches!(operation, Operation::Traces { .. })
     }
 
-    async fn run(self, call: NodeCall, members: Vec<Member>) -> Result<Block, GapReason> {
+    async fn run(self, call: NodeCall, members: MemberList) -> Result<Block, GapReason> {
         let read = move |operator: &Self, leaf: &Leaf, range| {
             Ok(read_outlines(operator, &members, leaf, range)?.into())
         };
@@ -126,7 +126,8 @@ fn read_outlines(
         (&operator.traces, members),
         range,
         false,
-        &|trace, mut line, parsed| {
+        &|trace, line, parsed| {
+            let mut line = line.into_owned();
             let value = (parsed.filter(|_| is_error(&line))).and_then(|parsed| {
                 pack_elements(target.list_elements(parsed.event, parsed.source))
             });

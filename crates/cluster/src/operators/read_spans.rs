@@ -1,6 +1,6 @@
 //! Reads the [outlines](insitu_join::outlines) of a page of traces.
 
-use crate::leaf::{Leaf, NodeCall, Operator, OutputSize, Reply, TraceSet};
+use crate::leaf::{Leaf, MemberList, NodeCall, Operator, OutputSize, Reply, TraceSet};
 use foldhash::HashMap;
 use insitu_join::links::Member;
 use insitu_join::outlines::OutlineWriter;
@@ -38,15 +38,15 @@ impl<const IS_AFTER_COUNT: bool> Operator for ReadSpans<IS_AFTER_COUNT> {
     const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Bounded;
     const IS_PULLED: bool = true;
     /// Those of the traces that the node may have events of.
-    type Argument = Vec<Member>;
+    type Argument = MemberList;
     /// The bytes of the frames. Past `max_bytes`, the reply has none.
     type Output = u64;
 
-    fn is_allowed(&self, _: &Vec<Member>, operation: &Operation, _: &Inventory) -> bool {
+    fn is_allowed(&self, _: &MemberList, operation: &Operation, _: &Inventory) -> bool {
         matches!(operation, Operation::Traces { .. })
     }
 
-    async fn run(self, call: NodeCall, members: Vec<Member>) -> Result<Block, GapReason> {
+    async fn run(self, call: NodeCall, members: MemberList) -> Result<Block, GapReason> {
         let read = move |operator: &Self, leaf: &Leaf, range| operator.read(&members, leaf, range);
         call.read_store(self, read).await
     }

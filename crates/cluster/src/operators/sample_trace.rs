@@ -2,7 +2,7 @@
 
 use super::fetch_traces::FetchedLines;
 use super::measure_traces::measure_traces;
-use crate::leaf::{Leaf, NodeCall, Operator, OutputSize, Reply, TraceSet};
+use crate::leaf::{Leaf, MemberList, NodeCall, Operator, OutputSize, Reply, TraceSet};
 use insitu_join::links::Member;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::Line;
@@ -41,18 +41,18 @@ impl Operator for SampleTrace {
     const ROUND: Round = Round::Fetch;
     const OUTPUT_SIZE: OutputSize<Self::Output> = OutputSize::Bounded;
     /// Those of the traces that the node may have events of.
-    type Argument = Vec<Member>;
+    type Argument = MemberList;
     type Output = FetchedLines;
 
-    fn is_allowed(&self, _: &Vec<Member>, operation: &Operation, _: &Inventory) -> bool {
+    fn is_allowed(&self, _: &MemberList, operation: &Operation, _: &Inventory) -> bool {
         TraceSet::is_allowed(operation)
     }
 
-    fn get_traces<'a>(&'a self, members: &'a Vec<Member>) -> Option<(&'a TraceSet, &'a [Member])> {
+    fn get_traces<'a>(&'a self, members: &'a MemberList) -> Option<(&'a TraceSet, &'a [Member])> {
         Some((&self.trace, members))
     }
 
-    async fn run(self, call: NodeCall, members: Vec<Member>) -> Result<Block, GapReason> {
+    async fn run(self, call: NodeCall, members: MemberList) -> Result<Block, GapReason> {
         call.read_store(self, move |operator, leaf, range| {
             sample_lines(operator, &members, leaf, range)
         })
@@ -89,6 +89,7 @@ fn sample_lines(
         range,
         initial,
         |sample, fingerprint, line| {
+            let line = line.into_owned();
             sample.output.add_extent(Window::at(line.key.time));
             if operator
                 .required

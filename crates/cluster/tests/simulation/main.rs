@@ -21,6 +21,7 @@ mod late_nodes;
 mod later_passes;
 mod limits;
 mod linked_ids;
+mod linked_spans;
 mod mass_failures;
 mod mass_joins;
 mod membership;

@@ -101,6 +101,57 @@ fn first_errors_of_wide_requests_are_read_in_bounded_rounds() {
 }
 
 #[test]
+fn span_query_shortens_a_round_whose_links_exceed_their_limit() {
+    const TRACE_COUNT: i64 = 300;
+    const CALLS_PER_TRACE: i64 = 1_000;
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let list_calls = |format_line: fn(i64) -> String| {
+        (0..TRACE_COUNT * CALLS_PER_TRACE).map(move |call| {
+            let line = format!(
+                "{} request_id=c41b9d0e-77a2-4358-a1de-{call:012x}",
+                format_line(call)
+            );
+            (call * MILLISECOND, line)
+        })
+    };
+    let format_call = |call| format!("INFO called {}", format_trace(call / CALLS_PER_TRACE));
+    write_log(logs.path(), "service", list_calls(format_call));
+    write_log(logs.path(), "proxy", list_calls(|_| "INFO proxied".into()));
+    let cluster = start_cluster(logs.path());
+    let query = Query::traces("{called}", ALL_TIME).with_limit(Some(0));
+    let query = query.with_arguments(&["--value=duration", "--timeout=10m"]);
+    let summary = cluster.client.run_query(&query).unwrap().summary;
+    assert_eq!(summary.status, Status::Complete);
+    assert_eq!(summary.count.total, TRACE_COUNT as u64);
+}
+
+#[test]
+fn line_with_many_trace_ids_is_read_once_for_all_of_them() {
+    const TRACE_COUNT: i64 = 60_000;
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let ids =
+        Vec::from_iter((0..TRACE_COUNT).map(|it| format!("4bf92f3577b34da6a3ce929d{it:08x}")));
+    let build_event = |index| {
+        (
+            index,
+            json!({"level": "error", "msg": "failed", "trace_id": ids}),
+        )
+    };
+    crate::causes::write_log(logs.path(), "worker", "worker", (0..4).map(build_event));
+    let cluster = start_cluster(logs.path());
+    // A pass over each line for each of its traces would read 500 GB.
+    for flag in ["--by=first_error.service", "--value=duration"] {
+        let query = Query::traces("{level:error}", ALL_TIME).with_limit(Some(0));
+        let query = query.with_arguments(&[flag, "--timeout=2m"]);
+        let summary = cluster.client.run_query(&query).unwrap().summary;
+        assert_eq!(summary.status, Status::Complete, "{flag}");
+        assert_eq!(summary.count.total, TRACE_COUNT as u64, "{flag}");
+    }
+}
+
+#[test]
 fn top_groups_have_the_events_of_a_node_that_is_lost_after_the_count() {
     let _machine = share_machine();
     let logs = tempfile::tempdir().unwrap();

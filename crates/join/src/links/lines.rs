@@ -8,6 +8,7 @@ use insitu_model::record::{Line, LineIds};
 use insitu_model::store::{ParsedEvent, StepScan};
 use insitu_query::ids::{Id, IdFields, KEY_RANK, LoggedId, is_unpaired_request};
 use insitu_query::time::Window;
+use std::borrow::Cow;
 use std::ops::ControlFlow;
 
 /// Visits each line in `window` once for each of `traces` that it is in, with that trace's fingerprint and its fields.
@@ -20,23 +21,28 @@ pub fn visit_parsed_trace_lines(
     visit: VisitParsedLine<'_>,
 ) {
     visit_paths(snapshot, fields, traces, scans, &|event, paths| {
-        let line = create_trace_line(fields, event, paths);
-        visit(paths[0].0, line, event.parsed.as_ref())
+        let mut line = (event.create_line)();
+        let mut traces = split_by_trace(paths).peekable();
+        while let Some(paths) = traces.next() {
+            line.ids = list_line_ids(fields, event, paths, &line);
+            if traces.peek().is_none() {
+                return visit(paths[0].0, Cow::Owned(line), event.parsed.as_ref());
+            }
+            visit(paths[0].0, Cow::Borrowed(&line), event.parsed.as_ref())?;
+        }
+        ControlFlow::Continue(())
     });
 }
 
-/// Takes a trace's fingerprint, one of its lines, and that line's fields.
+/// Takes a trace's fingerprint, one of its lines, and that line's fields. One thread visits all traces of a line in a row.
 pub type VisitParsedLine<'a> =
-    &'a (dyn Fn(u64, Line, Option<&ParsedEvent<'_>>) -> ControlFlow<()> + Sync);
+    &'a (dyn Fn(u64, Cow<'_, Line>, Option<&ParsedEvent<'_>>) -> ControlFlow<()> + Sync);
 
-fn create_trace_line(
-    fields: &IdFields,
-    event: &FoundEvent<'_>,
-    paths: &[(u64, &LoggedId<'_>)],
-) -> Line {
-    let mut line = (event.create_line)();
-    line.ids = list_line_ids(fields, event, paths, &line);
-    line
+/// A trace's fingerprint, and a primary ID of an event that leads to it.
+type Path<'a> = (u64, &'a LoggedId<'a>);
+
+fn split_by_trace<'p, 'a>(paths: &'p [Path<'a>]) -> impl Iterator<Item = &'p [Path<'a>]> {
+    paths.chunk_by(|left, right| left.0 == right.0)
 }
 
 /// Like [`visit_parsed_trace_lines`], without the lines.
@@ -45,20 +51,17 @@ pub fn visit_trace_events(
     fields: &IdFields,
     traces: (&[u64], &[Member]),
     window: Window,
-    visit: &(dyn Fn(u64, &ParsedEvent<'_>) + Sync),
+    visit: &(dyn Fn(u64, &ParsedEvent<'_>) -> ControlFlow<()> + Sync),
 ) {
     visit_paths(snapshot, fields, traces, (window, &[]), &|event, paths| {
-        event
-            .parsed
-            .iter()
-            .for_each(|parsed| visit(paths[0].0, parsed));
-        ControlFlow::Continue(())
+        (event.parsed.iter()).try_for_each(|parsed| {
+            split_by_trace(paths).try_for_each(|paths| visit(paths[0].0, parsed))
+        })
     });
 }
 
-/// Takes an event with those of its primary IDs that lead to one trace, each with that trace's fingerprint.
-type VisitPaths<'a> =
-    &'a (dyn Fn(&FoundEvent<'_>, &[(u64, &LoggedId<'_>)]) -> ControlFlow<()> + Sync);
+/// Takes an event with its paths, which are at least one, and ordered by trace.
+type VisitPaths<'a> = &'a (dyn Fn(&FoundEvent<'_>, &[Path<'_>]) -> ControlFlow<()> + Sync);
 
 fn visit_paths(
     snapshot: &dyn LinkSnapshot,
@@ -80,7 +83,7 @@ fn visit_paths(
     }
     let ids = Vec::from_iter(traces_by_id.keys().copied());
     snapshot.visit_events(&ids, window, steps, &|event| {
-        let mut paths: Vec<(u64, &LoggedId<'_>)> = Vec::new();
+        let mut paths: Vec<Path<'_>> = Vec::new();
         for logged in event.ids.iter().filter(|logged| logged.is_primary) {
             let entries = traces_by_id.get(&logged.id).into_iter().flatten();
             let entries =
@@ -88,25 +91,26 @@ fn visit_paths(
             paths.extend(entries.map(|(trace, _)| (*trace, logged)));
         }
         paths.sort_by_key(|(trace, _)| *trace);
-        for paths in paths.chunk_by(|left, right| left.0 == right.0) {
-            visit(event, paths)?;
+        match paths.is_empty() {
+            true => ControlFlow::Continue(()),
+            false => visit(event, &paths),
         }
-        ControlFlow::Continue(())
     });
 }
 
-/// `paths` has the primary IDs of `event` that lead to one trace, each with that trace's fingerprint.
+/// `paths` are those of `event` to one trace.
 fn list_line_ids(
     fields: &IdFields,
     event: &FoundEvent<'_>,
-    paths: &[(u64, &LoggedId<'_>)],
+    paths: &[Path<'_>],
     line: &Line,
 ) -> Option<Box<LineIds>> {
-    let is_own = |(trace, logged): &&(u64, &LoggedId<'_>)| logged.id.fingerprint == *trace;
+    let is_own = |(trace, logged): &&Path<'_>| logged.id.fingerprint == *trace;
     let own_id = paths.iter().find(is_own).map(|(_, logged)| *logged);
-    let has_one_primary = event.ids.iter().filter(|logged| logged.is_primary).count() == 1;
+    let primary_count = event.ids.partition_point(|logged| logged.is_primary);
     // An ID below the key can name one trace and have another as its parent.
-    let is_exclusive = has_one_primary && own_id.is_some_and(|logged| logged.id.rank == KEY_RANK);
+    let is_exclusive =
+        primary_count == 1 && own_id.is_some_and(|logged| logged.id.rank == KEY_RANK);
     let content_id = line.content.get_trace_id().map(str::as_bytes);
     if is_exclusive && event.ids.len() == 1 && content_id == own_id.map(|logged| logged.text) {
         return None;
@@ -115,7 +119,7 @@ fn list_line_ids(
         .iter()
         .filter(|path| !is_own(path))
         .map(|(_, logged)| *logged);
-    let later_ids = event.ids.iter().filter(|logged| !logged.is_primary);
+    let later_ids = &event.ids[primary_count..];
     let get_text = |logged: &LoggedId<'_>| String::from_utf8_lossy(logged.text).into();
     Some(Box::new(LineIds {
         trace: own_id.map(get_text),

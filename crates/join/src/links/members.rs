@@ -2,7 +2,7 @@
 
 use super::time_set::{invert_times, normalize_times};
 use super::{Link, LinkGraph, LinkReply, LinkRequest, ParentSearch};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use insitu_model::links::IdPresence;
 use insitu_query::ids::{Id, IdFields, KEY_RANK, Rank, RankMask};
 use insitu_query::time::Window;
@@ -23,6 +23,7 @@ pub struct Member {
 pub struct MemberSearch<'a> {
     fields: &'a IdFields,
     traces: &'a [u64],
+    trace_set: HashSet<u64>,
     presence: IdPresence,
     /// The links that the join has used. They hold even if their node misses these rounds.
     known_graph: &'a LinkGraph,
@@ -45,6 +46,7 @@ impl<'a> MemberSearch<'a> {
         MemberSearch {
             fields,
             traces,
+            trace_set: traces.iter().copied().collect(),
             presence,
             known_graph,
             graph: LinkGraph::default(),
@@ -81,9 +83,7 @@ impl<'a> MemberSearch<'a> {
             // The first round has asked for the traces' own IDs of all ranks.
             parents.retain(|id| {
                 self.presence.primary_ranks >> id.rank & 1 == 1
-                    && (rank == KEY_RANK
-                        || !self.fields.is_root(rank)
-                        || !self.traces.contains(&id.fingerprint))
+                    && (rank == KEY_RANK || !self.is_own_id(*id))
             });
             parents.dedup();
             if !parents.is_empty() {
@@ -127,14 +127,22 @@ impl<'a> MemberSearch<'a> {
         list_own_ids(self.fields, self.traces)
     }
 
-    /// The times at which each ID leads to each trace, by the links so far.
+    fn is_own_id(&self, id: Id) -> bool {
+        self.fields.is_root(id.rank) && self.trace_set.contains(&id.fingerprint)
+    }
+
+    /// The times at which each ID leads to each trace, by the links so far. A trace's own ID without links, which does
+    /// so at all times, has no entry.
     fn find_times(&self) -> BTreeMap<(Id, u64), Vec<Window>> {
         let graphs = [self.known_graph, &self.graph];
         let mut members: BTreeMap<(Id, u64), Vec<Window>> = BTreeMap::new();
         for id in self.list_own_ids() {
             let links = graphs.iter().flat_map(|graph| graph.find_links(id));
-            let paired_times = normalize_times(links.map(|link| link.times).collect());
-            members.insert((id, id.fingerprint), invert_times(&paired_times));
+            let paired_times = Vec::from_iter(links.map(|link| link.times));
+            if !paired_times.is_empty() {
+                let times = invert_times(&normalize_times(paired_times));
+                members.insert((id, id.fingerprint), times);
+            }
         }
         for rank in self.fields.list_ranks() {
             let links = graphs.iter().flat_map(|graph| graph.list_links());
@@ -145,13 +153,17 @@ impl<'a> MemberSearch<'a> {
                 times,
             } in links.filter(|link| link.child.rank == rank)
             {
+                if self.is_own_id(parent) && !members.contains_key(&(parent, parent.fingerprint)) {
+                    children.push(((child, parent.fingerprint), times));
+                }
                 for ((_, trace), parent_times) in members.range((parent, 0)..=(parent, u64::MAX)) {
                     let windows = parent_times.iter().map(|window| window.intersect(times));
                     children.extend(windows.map(|window| ((child, *trace), window)));
                 }
             }
             for (key, window) in children {
-                members.entry(key).or_default().push(window);
+                let create_times = || Vec::with_capacity(1);
+                members.entry(key).or_insert_with(create_times).push(window);
             }
             for (_, times) in members.iter_mut().filter(|((id, _), _)| id.rank == rank) {
                 *times = normalize_times(std::mem::take(times));

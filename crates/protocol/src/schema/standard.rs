@@ -199,27 +199,33 @@ fn read_map<K: Value, V: Value, Map: FromIterator<(K, V)>>(
         .collect()
 }
 
-impl<T: Value> Value for Box<T> {
-    fn write(&self, encoder: &mut Encoder<'_>) -> EncodeResult {
-        T::write(self, encoder)
-    }
+/// A pointer has the form of its value.
+macro_rules! define_pointers {
+    ($($pointer:ty),*) => {$(
+        impl<T: Value> Value for $pointer {
+            fn write(&self, encoder: &mut Encoder<'_>) -> EncodeResult {
+                T::write(self, encoder)
+            }
 
-    fn read(decoder: &mut Decoder<'_>) -> Result<Self, DecodeError> {
-        T::read(decoder).map(Box::new)
-    }
+            fn read(decoder: &mut Decoder<'_>) -> Result<Self, DecodeError> {
+                T::read(decoder).map(Self::new)
+            }
 
-    fn is_empty_value(&self) -> bool {
-        T::is_empty_value(self)
-    }
+            fn is_empty_value(&self) -> bool {
+                T::is_empty_value(self)
+            }
 
-    fn create_empty() -> Option<Self> {
-        T::create_empty().map(Box::new)
-    }
+            fn create_empty() -> Option<Self> {
+                T::create_empty().map(Self::new)
+            }
 
-    fn describe(schema: &mut Schema) -> String {
-        T::describe(schema)
-    }
+            fn describe(schema: &mut Schema) -> String {
+                T::describe(schema)
+            }
+        }
+    )*};
 }
+define_pointers!(Box<T>, std::sync::Arc<T>);
 
 /// A tuple is an array, and cannot gain elements.
 macro_rules! define_tuple {

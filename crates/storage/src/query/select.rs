@@ -300,6 +300,8 @@ impl NodeSnapshot {
         }
         let first_index = tuples.len();
         let mut add_tuple = |rank, fingerprint| {
+            let previous = tuples[first_index..].last();
+            let has_known_values = previous.is_some_and(|tuple| tuple.origin.rank == rank);
             tuples.push(Tuple {
                 fingerprint,
                 time: located.locator.time,
@@ -310,6 +312,11 @@ impl NodeSnapshot {
                     is_same_event: tuples.len() > first_index,
                 },
             });
+            // They take a pass over the event, which may have thousands of IDs.
+            if has_known_values {
+                return values
+                    .extend_from_within(values.len() - selection.projection.get_width()..);
+            }
             selection
                 .projection
                 .add_values(event, file.get_fields(), values);

@@ -7,9 +7,9 @@ use super::members::{Members, find_members};
 use super::timelines::PAGE_BYTES;
 use crate::engine::pass::Pass;
 use crate::engine::prefetch::Prefetch;
-use crate::leaf::{Reply, ReplyMerger};
+use crate::leaf::{MemberList, Reply, ReplyMerger};
 use crate::operators::fetch_traces::{FetchTraces, FetchedLines};
-use insitu_join::links::{LinkGraph, Member};
+use insitu_join::links::LinkGraph;
 use insitu_memory::Purpose;
 use insitu_protocol::{Block, CallMode, NodeIndex, decode};
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,7 +35,7 @@ pub(super) struct IncrementalFetch<'f> {
 /// One call.
 struct FetchRequest {
     fingerprints: Vec<u64>,
-    arguments: Vec<(NodeIndex, Vec<Member>)>,
+    arguments: Vec<(NodeIndex, MemberList)>,
 }
 
 impl<'f> IncrementalFetch<'f> {
@@ -231,8 +231,8 @@ pub(super) fn record_fetched_set(pass: &Pass<'_>, fingerprints: &[u64]) {
 fn retain_outstanding(
     pass: &Pass<'_>,
     operator: &FetchTraces,
-    mut arguments: Vec<(NodeIndex, Vec<Member>)>,
-) -> Vec<(NodeIndex, Vec<Member>)> {
+    mut arguments: Vec<(NodeIndex, MemberList)>,
+) -> Vec<(NodeIndex, MemberList)> {
     let task = pass.encode_task(operator);
     let is_owed = |target| (pass.calls.find_outstanding(CallMode::Later, &task, target)).is_some();
     arguments.retain(|(node, _)| pass.calls.nodes.is_pending(*node));

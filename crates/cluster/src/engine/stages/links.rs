@@ -323,7 +323,7 @@ async fn find_source_links(
         let (mut next_request, mut parent_count) = (Some(request), first_parent_count);
         while let Some(mut request) = next_request {
             next_request = request.split_off_parents(parent_count);
-            let (reply, sources) = find_links::<false>(pass, request, window).await?;
+            let (reply, sources) = find_links::<false>(pass, request, window, None).await?;
             selections.links.sources.extend(sources);
             link_count += reply.links.len();
             if next_request.is_some() {
@@ -357,7 +357,7 @@ async fn remove_absent_short_ids(
             parents,
             child_ranks: 0,
         };
-        let (reply, _) = gather_links::<false>(pass, request, window).await?;
+        let (reply, _) = gather_links::<false>(pass, request, window, None).await?;
         ids.extend(reply.found_parents.into_iter().map(|found| found.0));
     }
     Ok(ids)
@@ -372,7 +372,7 @@ async fn find_parents(
 ) -> Result<LinkGraph, GapReason> {
     let mut search = ParentSearch::new(ids, pass.manifest.get_id_presence().child_ranks);
     while let Some(request) = search.take_request() {
-        let (reply, sources) = find_links::<false>(pass, request, window).await?;
+        let (reply, sources) = find_links::<false>(pass, request, window, None).await?;
         selections.links.sources.extend(sources);
         search.add_reply(reply);
     }
@@ -411,16 +411,18 @@ async fn send_links(
 }
 
 /// The reply to `request`, and the nodes that have sent links. Flags the result if it needs the links of a constant.
+/// See [`FindLinks::max_bytes`].
 pub(super) async fn find_links<const IS_FOR_FETCH: bool>(
     pass: &mut Pass<'_>,
     request: LinkRequest,
     window: Window,
+    max_bytes: Option<u64>,
 ) -> Result<(LinkReply, Vec<NodeIndex>), GapReason> {
     let sent = match IS_FOR_FETCH {
         true => request.clone(),
         false => request.clone().compress(),
     };
-    let (mut reply, sources) = gather_links::<IS_FOR_FETCH>(pass, sent, window).await?;
+    let (mut reply, sources) = gather_links::<IS_FOR_FETCH>(pass, sent, window, max_bytes).await?;
     // A false positive of the filter would lead to another trace, and to its constants.
     reply.links.retain(|link| request.has_child(link.child));
     let is_constant_needed = match request {
@@ -431,7 +433,7 @@ pub(super) async fn find_links<const IS_FOR_FETCH: bool>(
                 parents: reply.constants.clone(),
                 child_ranks: RankMask::MAX,
             };
-            let (found, _) = gather_links::<IS_FOR_FETCH>(pass, request, window).await?;
+            let (found, _) = gather_links::<IS_FOR_FETCH>(pass, request, window, max_bytes).await?;
             !found.found_parents.is_empty()
         }
         _ => reply.constants.iter().any(|&id| request.has_child(id)),
@@ -448,6 +450,7 @@ async fn gather_links<const IS_FOR_FETCH: bool>(
     pass: &mut Pass<'_>,
     request: LinkRequest,
     window: Window,
+    max_bytes: Option<u64>,
 ) -> Result<(LinkReply, Vec<NodeIndex>), GapReason> {
     let needs_held_links = |pass: &Pass<'_>| {
         IS_FOR_FETCH && pass.held_links.is_some() && pass.manifest.has_fetch_gaps()
@@ -464,7 +467,8 @@ async fn gather_links<const IS_FOR_FETCH: bool>(
             request,
             window,
             link_set,
-            has_fallback: !IS_FOR_FETCH,
+            has_fallback: !IS_FOR_FETCH || max_bytes.is_some(),
+            max_bytes,
         };
         let reply = pass.gather(operator, targets).await;
         if link_set.is_some() || !needs_held_links(pass) {

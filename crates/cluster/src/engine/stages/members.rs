@@ -2,16 +2,18 @@
 
 use super::links::find_links;
 use crate::engine::pass::Pass;
-use crate::leaf::TraceSet;
+use crate::leaf::{MemberList, TraceSet};
 use crate::operators::measure_traces::MeasureTraces;
+use foldhash::{HashMap, HashSet};
 use insitu_join::links::{LinkGraph, LinkReply, LinkRequest, Member, MemberSearch, ParentSearch};
+use insitu_model::coverage::GapReason;
 use insitu_model::links::IdPresence;
 use insitu_protocol::NodeIndex;
 use insitu_protocol::timelines::TraceSize;
 use insitu_query::Micros;
 use insitu_query::ids::{Id, IdField};
 use insitu_query::time::Window;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
 /// What a fetch needs besides the fingerprints of its traces. It is empty unless some ID is linked.
 #[derive(Default)]
@@ -34,7 +36,7 @@ impl Members {
     }
 
     /// For each node of the manifest, the members of `traces` that it may have events of.
-    pub fn list_arguments(&self, pass: &Pass<'_>, traces: &[u64]) -> Vec<(NodeIndex, Vec<Member>)> {
+    pub fn list_arguments(&self, pass: &Pass<'_>, traces: &[u64]) -> Vec<(NodeIndex, MemberList)> {
         self.list_arguments_of(pass, traces, |_| true)
     }
 
@@ -44,23 +46,37 @@ impl Members {
         pass: &Pass<'_>,
         traces: &[u64],
         is_target: impl Fn(NodeIndex) -> bool,
-    ) -> Vec<(NodeIndex, Vec<Member>)> {
-        let traces: HashSet<&u64> = traces.iter().collect();
-        let members = Vec::from_iter(
-            self.members
-                .iter()
-                .filter(|member| traces.contains(&member.trace)),
-        );
+    ) -> Vec<(NodeIndex, MemberList)> {
+        let traces = HashSet::from_iter(traces);
+        let members = Vec::from_iter((self.members.iter()).filter(|it| traces.contains(&it.trace)));
         let member_ranks = (members.iter()).fold(0, |ranks, member| ranks | 1 << member.id.rank);
+        let mut lists_by_ranks = BTreeMap::new();
         let select_members = |(node, presence): (NodeIndex, IdPresence)| {
-            let ranks = presence.primary_ranks & member_ranks;
-            let candidates = if ranks == 0 { &[] } else { &members[..] };
-            let own = (candidates.iter()).filter(|member| ranks >> member.id.rank & 1 == 1);
-            (node, own.map(|&member| member.clone()).collect())
+            let list = (lists_by_ranks.entry(presence.primary_ranks & member_ranks))
+                .or_insert_with_key(|ranks| {
+                    let own = (members.iter()).filter(|member| ranks >> member.id.rank & 1 == 1);
+                    MemberList::new(own.map(|&member| member.clone()).collect())
+                });
+            (node, list.clone())
         };
         let presences = pass.manifest.list_id_presences().into_iter();
         let targets = presences.filter(|&(node, _)| is_target(node));
         targets.map(select_members).collect()
+    }
+
+    /// The length of the longest prefix of `traces` with at most `max_count` members, which is at least 1.
+    pub fn count_fitting_traces(&self, traces: &[u64], max_count: usize) -> usize {
+        if self.members.len() <= max_count {
+            return traces.len();
+        }
+        let mut counts = HashMap::<u64, usize>::default();
+        (self.members.iter()).for_each(|member| *counts.entry(member.trace).or_default() += 1);
+        let mut total = 0;
+        let fitting = traces.iter().take_while(|trace| {
+            total += counts.get(trace).unwrap_or(&0);
+            total <= max_count
+        });
+        fitting.count().max(1)
     }
 }
 
@@ -70,20 +86,30 @@ pub(super) async fn find_members(
     traces: &[u64],
     graph: &LinkGraph,
 ) -> Members {
+    (find_members_within(pass, traces, graph, None).await).unwrap_or_default()
+}
+
+/// Like [`find_members`]. `None` if the links of a round exceed `max_bytes`, which then costs no node.
+pub(super) async fn find_members_within(
+    pass: &mut Pass<'_>,
+    traces: &[u64],
+    graph: &LinkGraph,
+    max_bytes: Option<u64>,
+) -> Option<Members> {
     let presence = pass.manifest.get_id_presence();
     if presence.get_linked_ranks() == 0 && graph.is_empty() {
-        return Members::default();
+        return Some(Members::default());
     }
     let fields = &pass.session.leaf.statement.fields.ids;
     let mut search = MemberSearch::new(fields, traces, presence, graph);
     while let Some(request) = search.take_request() {
-        search.add_reply(run_round(pass, request).await);
+        search.add_reply(run_round_within(pass, request, max_bytes).await?);
     }
     let (members, names) = search.finish();
-    Members {
+    Some(Members {
         members,
         names: names.into_iter().collect(),
-    }
+    })
 }
 
 /// The fingerprints of the traces that `text` leads to as the value of any ID field, and the links on the way.
@@ -168,12 +194,23 @@ pub(super) async fn resolve_ids(
 
 /// If the links are too many, the timelines lack their lines, and the result is truncated.
 async fn run_round(pass: &mut Pass<'_>, request: LinkRequest) -> LinkReply {
+    (run_round_within(pass, request, None).await).unwrap_or_default()
+}
+
+/// Like [`run_round`], but `None` if the links exceed `max_bytes`.
+async fn run_round_within(
+    pass: &mut Pass<'_>,
+    request: LinkRequest,
+    max_bytes: Option<u64>,
+) -> Option<LinkReply> {
     let window = pass.session.leaf.get_timeline_window();
-    let result = find_links::<true>(pass, request, window).await;
-    let (reply, _) = result.unwrap_or_else(|reason| {
-        pass.manifest.mark_unlinked_events();
-        pass.truncate_for(reason);
-        Default::default()
-    });
-    reply
+    match find_links::<true>(pass, request, window, max_bytes).await {
+        Ok((reply, _)) => Some(reply),
+        Err(GapReason::Budget) if max_bytes.is_some() => None,
+        Err(reason) => {
+            pass.manifest.mark_unlinked_events();
+            pass.truncate_for(reason);
+            Some(LinkReply::default())
+        }
+    }
 }

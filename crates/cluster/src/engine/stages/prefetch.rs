@@ -237,6 +237,7 @@ impl Pass<'_> {
             window: self.session.leaf.get_timeline_window(),
             link_set: None,
             has_fallback: false,
+            max_bytes: None,
         })
     }
 }

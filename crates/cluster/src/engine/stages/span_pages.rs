@@ -3,14 +3,16 @@
 //!
 //! The traces are in time order, so each page reads other blocks of the logs.
 
+use super::incremental_fetch::list_linked_nodes;
 use super::joins::build_matcher;
-use super::members::{Members, find_members};
+use super::members::{Members, find_members_within};
 use crate::engine::owners::ManifestChanged;
 use crate::engine::pass::Pass;
 use crate::engine::plan::Decision;
 use crate::leaf::TraceSet;
 use crate::operators::evaluate_spans::{EvaluateSpans, EvaluatedPage, Page, evaluate_page};
 use crate::operators::read_spans::ReadSpans;
+use crate::shared_arguments::{SHARED_ARGUMENT_LEVEL, share_arguments};
 use insitu_join::links::LinkGraph;
 use insitu_join::outlines::{OutlineResults, TraceResult, UndecidedTimes};
 use insitu_model::coverage::GapReason;
@@ -27,6 +29,12 @@ const FIRST_PAGE_TRACES: usize = 2_000;
 const MAX_PAGE_TRACES: usize = 16_000;
 /// Each owner has every node read at once.
 const MAX_OWNERS: usize = 16;
+/// The linked IDs of one round, which take about 300 bytes each on the coordinator.
+const MAX_ROUND_MEMBERS: usize = 1 << 17;
+/// A round whose encoded links exceed this is repeated with fewer traces. It holds 1.5 times [`MAX_ROUND_MEMBERS`].
+const MAX_LINK_BYTES: u64 = 4 << 20;
+/// The linked IDs in all messages that one node sends for a round, at about 45 bytes each.
+const MAX_SENT_MEMBERS: usize = 1 << 19;
 
 /// What all rounds of one list share.
 pub(super) struct SpanPages<'a> {
@@ -37,6 +45,8 @@ pub(super) struct SpanPages<'a> {
     /// See [`Page::weight`].
     weight: u64,
     page_length: usize,
+    /// The traces whose linked IDs are expected to fit a round.
+    max_round_length: usize,
     /// See [`ReadSpans::reads_all_evidence`].
     reads_all_evidence: bool,
 }
@@ -57,6 +67,7 @@ impl<'a> SpanPages<'a> {
             graph,
             weight,
             page_length: FIRST_PAGE_TRACES.div_ceil(pass.get_page_divisor()),
+            max_round_length: MAX_OWNERS * MAX_PAGE_TRACES,
             reads_all_evidence: false,
         }
     }
@@ -104,9 +115,15 @@ impl<'a> SpanPages<'a> {
             |count| count as usize,
         );
         let owner_count = owner_count.clamp(1, MAX_OWNERS);
-        let traces = Vec::from_iter(traces.take(owner_count * self.page_length));
+        let length = self.max_round_length.min(owner_count * self.page_length);
+        let mut traces = Vec::from_iter(traces.take(length));
+        let Some(members) = self.find_members(pass, &mut traces, owner_count).await else {
+            return Ok(OutlineResults {
+                traces: vec![create_skipped_result()],
+                ..OutlineResults::default()
+            });
+        };
         let pages = Vec::from_iter(traces.chunks(traces.len().div_ceil(owner_count).max(1)));
-        let members = find_members(pass, &traces, self.graph).await;
         let mut evaluated = match owner_count {
             1 => vec![
                 self.run_on_coordinator::<IS_AFTER_COUNT>(pass, &traces, &members)
@@ -126,10 +143,7 @@ impl<'a> SpanPages<'a> {
             match page.results {
                 Some(page) if page.traces.len() == traces.len() => results.append(page),
                 Some(_) => return Err(GapReason::Failed),
-                None if traces.len() == 1 => results.traces.push(TraceResult {
-                    is_skipped: true,
-                    ..TraceResult::default()
-                }),
+                None if traces.len() == 1 => results.traces.push(create_skipped_result()),
                 None => {
                     self.page_length = self.page_length.min(traces.len().div_ceil(4));
                     break;
@@ -137,6 +151,31 @@ impl<'a> SpanPages<'a> {
             }
         }
         Ok(results)
+    }
+
+    /// Shortens `traces` until their linked IDs fit a round on `owner_count` owners. `None` if the first has too many.
+    async fn find_members(
+        &mut self,
+        pass: &mut Pass<'_>,
+        traces: &mut Vec<u64>,
+        owner_count: usize,
+    ) -> Option<Members> {
+        let members = loop {
+            match find_members_within(pass, traces, self.graph, Some(MAX_LINK_BYTES)).await {
+                Some(members) => break members,
+                None if traces.len() == 1 => return None,
+                None => self.max_round_length = traces.len().div_ceil(4),
+            }
+            traces.truncate(self.max_round_length);
+        };
+        let max_count = get_max_member_count(pass, owner_count);
+        let fitting_length = traces.len() * max_count / members.members.len().max(1);
+        // Several nodes may send each link, so their bytes can exceed the limit although the members fit.
+        self.max_round_length = (self.max_round_length * 5).div_ceil(4);
+        self.max_round_length =
+            (self.max_round_length.min(fitting_length)).clamp(1, MAX_OWNERS * MAX_PAGE_TRACES);
+        traces.truncate(members.count_fitting_traces(traces, max_count));
+        Some(members)
     }
 
     fn build_read<const IS_AFTER_COUNT: bool>(
@@ -182,10 +221,14 @@ impl<'a> SpanPages<'a> {
         pages: &[&[u64]],
         members: &Members,
     ) -> Result<Vec<EvaluatedPage>, GapReason> {
-        let build_operator = |(traces, index): (&&[u64], u32)| EvaluateSpans::<IS_AFTER_COUNT> {
-            read: self.build_read(pass, traces),
-            senders: pass.build_senders(members.list_arguments(pass, traces)),
-            page: self.build_page(pass, index),
+        let build_operator = |(traces, index): (&&[u64], u32)| {
+            let mut senders = pass.build_senders(members.list_arguments(pass, traces));
+            share_arguments(&mut senders.targets, pass.manifest.get_feature_level());
+            EvaluateSpans::<IS_AFTER_COUNT> {
+                read: self.build_read(pass, traces),
+                senders,
+                page: self.build_page(pass, index),
+            }
         };
         let operators = Vec::from_iter(pages.iter().zip(0..).map(build_operator));
         let senders = pass.build_senders(members.list_arguments(pass, &[]));
@@ -198,6 +241,25 @@ impl<'a> SpanPages<'a> {
             Err(ManifestChanged) => Ok(Vec::new()),
         }
     }
+}
+
+fn create_skipped_result() -> TraceResult {
+    TraceResult {
+        is_skipped: true,
+        ..TraceResult::default()
+    }
+}
+
+/// The most linked IDs of a round on `owner_count` owners. Each node with linked lines gets all those of a page.
+fn get_max_member_count(pass: &Pass<'_>, owner_count: usize) -> usize {
+    let node_count = list_linked_nodes(pass).len().max(1);
+    let fan_in = pass.session.get_topology().get_fan_in() as usize;
+    let count = match pass.manifest.get_feature_level() >= SHARED_ARGUMENT_LEVEL {
+        // An owner sends one copy to each relay, and to each node of its own group.
+        true => MAX_SENT_MEMBERS * owner_count / node_count.min(2 * fan_in),
+        false => MAX_SENT_MEMBERS / node_count,
+    };
+    count.min(MAX_ROUND_MEMBERS) / pass.get_page_divisor()
 }
 
 fn get_page_bytes(pass: &Pass<'_>) -> u64 {

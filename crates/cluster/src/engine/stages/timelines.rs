@@ -5,12 +5,12 @@ use super::joins::build_matcher;
 use super::members::{Members, find_members, find_traces_of_id};
 use super::resumption::{has_unordered_ties, skip_preceding_matches};
 use crate::engine::pass::Pass;
-use crate::leaf::{Operator, Reply, TraceSet};
+use crate::leaf::{MemberList, Operator, Reply, TraceSet};
 use crate::operators::fetch_step_events::FetchStepEvents;
 use crate::operators::fetch_traces::{FetchTraces, FetchedLines};
 use crate::operators::measure_traces::MeasureTraces;
 use crate::operators::sample_trace::SampleTrace;
-use insitu_join::links::{LinkGraph, Member};
+use insitu_join::links::LinkGraph;
 use insitu_join::{TraceEvent, Verdict, Winner, find_match_with_any_duration};
 use insitu_model::record::Certainty;
 use insitu_model::request::Operation;
@@ -335,7 +335,7 @@ impl Fetch<'_, '_> {
     }
 
     /// Runs `operator` on all nodes, each with its members of `winners`.
-    async fn gather<O: Operator<Argument = Vec<Member>>>(
+    async fn gather<O: Operator<Argument = MemberList>>(
         &mut self,
         operator: O,
         winners: &[Winner],
