@@ -28,12 +28,14 @@ NAMESPACE_COMMAND = [
 PREREQUISITE_PATHS = {
     "alertmanager": ["prometheus-alertmanager"],
     "block-device": ["mkfs.ext4", "/dev/loop-control"],
+    "faketime": ["faketime"],
     "fuse": ["bindfs", "/dev/fuse"],
     "journald": ["journalctl", os.environ.get("INSITU_JOURNALD", "/lib/systemd/systemd-journald")],
     "logrotate": ["logrotate"],
     "nftables": ["nft"],
     "old-binary": [os.environ.get("INSITU_OLD_BINARY", "$INSITU_OLD_BINARY")],
     "tun": ["cc", "nsenter", "/dev/net/tun"],
+    "xz": ["xz"],
 }
 VARIATIONS = ("", "race", "memory", "latency")
 
