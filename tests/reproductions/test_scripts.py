@@ -15,7 +15,11 @@ def list_parameters():
         for bug in read_bugs()
         for name in [*bug.scripts, *bug.fixed_scripts]
     ]
-    return sorted(parameters, key=lambda parameter: -parameter.values[1].seconds)
+    parameters.sort(key=lambda parameter: -parameter.values[1].seconds)
+    # pytest-xdist starts each worker with two consecutive tests, of which only one should be long.
+    for worker_index in range(min(int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "0")), len(parameters) // 2)):
+        parameters.insert(2 * worker_index + 1, parameters.pop())
+    return parameters
 
 
 def skip_without_prerequisites(script):

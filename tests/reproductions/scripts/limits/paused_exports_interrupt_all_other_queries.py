@@ -4,7 +4,7 @@ start, also `status` and `queries`.
 The exports are HTTP requests to `serve` that are not read. With `--control`, there are 200.
 """
 
-# seconds: 25
+# seconds: 50
 # varies: race
 
 import socket
@@ -13,6 +13,7 @@ import time
 from limit_cluster import TOKEN, Cluster, format_event, format_trace_id, run_main
 
 LINES_PER_NODE = 100_000
+MAX_REQUEST_COUNT = 800
 
 
 def reproduce(is_control):
@@ -29,7 +30,10 @@ def reproduce(is_control):
         cluster.start_agents()
         cluster.wait_until_indexed()
         cluster.start_server()
-        for _ in range(200 if is_control else 280):
+        for index in range(200 if is_control else MAX_REQUEST_COUNT):
+            # A loaded machine refuses some of the exports.
+            if index >= 280 and cluster.read_metrics("n0")["active_queries"] >= 256:
+                break
             connection = socket.socket()
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
             connection.connect((cluster.address, 24000))

@@ -4,6 +4,7 @@
 The client has the roster with those nodes. The control restarts the fixed nodes with the same release.
 """
 
+# seconds: 45
 # needs: old-binary
 
 import time
