@@ -4,6 +4,7 @@ mod causes;
 mod commands;
 mod common;
 mod graph;
+mod groups;
 mod links;
 
 pub use causes::{CompareArguments, PatternsArguments};
@@ -13,6 +14,7 @@ pub use commands::{
 };
 pub use common::{CommonArguments, Limit};
 pub use graph::GraphArguments;
+pub use groups::GroupArguments;
 pub use links::LinkArguments;
 
 use crate::Query;

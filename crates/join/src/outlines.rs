@@ -13,15 +13,18 @@ pub use evaluation::{
 };
 pub use writer::OutlineWriter;
 
+use insitu_model::aggregate::GroupFilter;
 use insitu_model::causes::Analysis;
 use insitu_model::facts::FactSpec;
 use insitu_model::request::Request;
+use insitu_query::filter::Target;
 use insitu_query::pattern::Pattern;
 
 /// What one pattern query needs of the outlines.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct OutlineSpec {
-    /// The pattern has `>`, `>>` or `span_duration`.
+    /// The outline decides whether a trace matches: the pattern has `>`, `>>` or `span_duration`, or the query has
+    /// `group_filters`.
     pub tests_spans: bool,
     /// For `--value duration` or `--sort duration`.
     pub needs_duration: bool,
@@ -31,19 +34,23 @@ pub struct OutlineSpec {
     pub field: Option<String>,
     /// See [`FactSpec::needs_errors`].
     pub needs_first_error: bool,
+    /// Each with the target of its field.
+    pub group_filters: Vec<(GroupFilter, Target)>,
 }
 
 impl OutlineSpec {
+    /// The caller adds `group_filters`, whose targets depend on `--extract`.
     pub fn new(pattern: &Pattern, request: &Request) -> OutlineSpec {
         let aggregate = request.operation.get_aggregate();
         let facts = FactSpec::new(pattern, aggregate);
         OutlineSpec {
-            tests_spans: pattern.root.has_spans(),
+            tests_spans: pattern.root.has_spans() || !request.options.group_filters.is_empty(),
             needs_duration: request.options.sorts_by_duration
                 || aggregate.is_some_and(|spec| spec.value.is_some()),
             needs_edges: request.options.analysis == Some(Analysis::Graph),
             field: facts.field,
             needs_first_error: facts.needs_errors,
+            group_filters: Vec::new(),
         }
     }
 
@@ -51,6 +58,11 @@ impl OutlineSpec {
     /// most the matches whose first error is in doubt need theirs.
     pub fn covers_all_matches(&self) -> bool {
         self.tests_spans || self.needs_duration || self.needs_edges
+    }
+
+    /// Whether the group or a filter on groups depends on the first error.
+    pub fn reads_first_error(&self) -> bool {
+        self.needs_first_error || (self.group_filters.iter()).any(|(it, _)| it.is_of_first_error)
     }
 
     /// Whether the events must have their steps.

@@ -82,6 +82,8 @@ pub struct Options {
     pub fields: FieldOptions,
     /// Leaves out the matches that are only possible.
     pub only_certain: bool,
+    /// Leaves out the matches of a pattern that fail one of these [`crate::aggregate::GroupFilter`]s.
+    pub group_filters: Vec<String>,
     /// Lists the slowest matches of a pattern instead of the newest.
     pub sorts_by_duration: bool,
     /// A filter on node names and inventory labels. The other nodes are not asked.
@@ -121,6 +123,7 @@ impl Default for Options {
             max_timeline_events: 100_000,
             fields: FieldOptions::default(),
             only_certain: false,
+            group_filters: Vec::new(),
             sorts_by_duration: false,
             nodes: None,
             explain: false,

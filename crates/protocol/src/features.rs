@@ -22,6 +22,8 @@ pub const FEATURE_LEVEL: FeatureLevel = 4;
 pub const QUERY_AGE_LEVEL: FeatureLevel = 4;
 /// From this level on, a reversed search continues after a cursor.
 const REVERSED_RESUME_LEVEL: FeatureLevel = 4;
+/// From this level on, a node applies the filters on the groups of traces.
+const GROUP_FILTER_LEVEL: FeatureLevel = 4;
 /// From this level on, an owner knows the step of undecided IDs.
 pub const CANDIDATE_LEVEL: FeatureLevel = 3;
 /// From this level on, a node keeps cursors for a follower.
@@ -51,6 +53,7 @@ pub fn get_required_level(request: &Request, is_resumed: bool) -> FeatureLevel {
     let level = match request.options.follow {
         Some(_) => CURSOR_LEVEL,
         None if is_reversed_search && is_resumed => REVERSED_RESUME_LEVEL,
+        None if !request.options.group_filters.is_empty() => GROUP_FILTER_LEVEL,
         None if asks_about_calls(request) => CALLS_LEVEL,
         None if has_share || request.options.is_reversed => SHARE_AND_REVERSE_LEVEL,
         None if has_verbatim_regex(request) => VERBATIM_REGEX_LEVEL,

@@ -2,6 +2,7 @@
 
 use insitu_join::get_negated_window;
 use insitu_join::outlines::OutlineSpec;
+use insitu_model::aggregate::GroupFilter;
 use insitu_model::causes::Analysis;
 use insitu_model::facts::FactSpec;
 use insitu_model::links::QueryFields;
@@ -91,6 +92,11 @@ impl Statement {
                 (pattern.steps.iter_mut())
                     .for_each(|step| fields.extracts.bind_filter(&mut step.filter));
                 outlines = OutlineSpec::new(&pattern, request);
+                for text in &request.options.group_filters {
+                    let filter = GroupFilter::parse(text).map_err(StatementError::Options)?;
+                    let target = fields.extracts.find_target(&filter.field);
+                    outlines.group_filters.push((filter, target));
+                }
                 let aggregate = aggregate.as_ref();
                 facts = FactSpec::new(
                     &pattern,

@@ -50,6 +50,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed_file!("query-text.js", SCRIPT),
     embed_file!("results.js", SCRIPT),
     embed_file!("rise.js", SCRIPT),
+    embed_file!("rise-marks.js", SCRIPT),
     embed_file!("row-links.js", SCRIPT),
     embed_file!("start.js", SCRIPT),
     embed_file!("summary.js", SCRIPT),

@@ -89,7 +89,13 @@ export async function startCluster(source, serverEnvironment = {}) {
     url: new URL(serve.line.split(" ")[1]),
     killAgent: (node, signal = "SIGKILL") =>
       process.kill(Number(readFileSync(join(state, "nodes", node, "pid"), "utf8")), signal),
+    /** Starts an agent that was killed. */
+    async startAgent(node) {
+      const config = join(state, "nodes", node, "agent.toml");
+      servers.push(await startCommand({ TZ: "UTC" }, "agent", "--config", config));
+    },
     stopServer: () => stopCommand(serve),
+    signalServer: (signal) => serve.child.kill(signal),
     async stop() {
       for (const server of servers) await stopCommand(server);
       await stopCommand(local);

@@ -156,16 +156,15 @@ test("the whole retention marks the rise, and the cause precedes new routine and
   ]);
 });
 
-test("a group is excluded, and one without an exact query opens the nearest with a note", async () => {
+test("a group is excluded, and one that no pattern selects opens exactly its traces", async () => {
   for (const query of ["service:checkout level:error", "{service:checkout level:error}"]) {
     await ui.openQuery(query, { by: "route" });
     await ui.page.getByLabel("Exclude /r1").click();
     await waitForCount("40 ");
   }
   await ui.openQuery("{(node:payment level:error) or (node:checkout route:/r0)}", { by: "node" });
-  await ui.page.locator("#groups [role=button]", { hasText: "payment" }).click();
-  await waitForCount("60 traces");
-  await ui.waitForText("#hint", "The group payment had 40 traces");
+  await ui.page.locator("#groups .row[href]", { hasText: /payment\s*40/ }).click();
+  await waitForCount("40 traces");
 });
 
 test("the list and its CSV have the chosen order", async () => {

@@ -12,6 +12,7 @@ const STALL_TIMEOUT = "30s";
 /** The options that only some commands take, with those commands. */
 const TRACE_OPTIONS = {
   certain: ["traces"],
+  group: ["traces", "graph", "compare"],
   ...Object.fromEntries(
     ["key", "link", "no-link"].map((name) => [name, ["traces", "trace", "graph", "compare"]]),
   ),

@@ -7,9 +7,10 @@ import { fillForm, setUpForm } from "./form.js";
 import { formatTime } from "./format.js";
 import { showGraph } from "./graph.js";
 import { suggestPattern } from "./pattern-text.js";
+import { findPossibleId } from "./query-text.js";
 import { ResultPage } from "./results.js";
 import { showExamples, showSavedQueries } from "./start.js";
-import { createLink, formatUrl, NO_SELECTION, readUrl } from "./url.js";
+import { createLink, formatUrl, getLookupTarget, NO_SELECTION, readUrl } from "./url.js";
 
 /** @import { TimeWindow } from "./records" */
 /** @import { Parameters } from "./url.js" */
@@ -44,6 +45,11 @@ async function showSource(signal) {
 /** @param {Parameters} parameters */
 function showHint(parameters) {
   if (history.state?.note) getElement("hint").append(createElement("div", "", history.state.note));
+  const { id, isNamed } = findPossibleId(parameters.query ?? "");
+  if (id && isNamed && parameters.command !== "trace") {
+    const link = createLink(`Look up ${id} in the whole retention`, getLookupTarget(id, parameters));
+    getElement("hint").append("This is read as a filter for the lines in the window. ", link);
+  }
   const pattern = suggestPattern(parameters.query ?? "");
   if (!pattern) return;
   const link = createLink(pattern, { ...parameters, ...NO_SELECTION, command: "", query: pattern });

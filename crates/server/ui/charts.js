@@ -1,7 +1,7 @@
 // What stands beside the results: the charts over time, and the lists that point to a cause.
 
 import { loadRows } from "./aggregates.js";
-import { showError } from "./dom.js";
+import { getElement, showError } from "./dom.js";
 import { createFacet, ERROR_PREFIX } from "./facets.js";
 import { formatShare, parseDuration } from "./format.js";
 import { showGroups } from "./groups.js";
@@ -9,6 +9,7 @@ import { chooseStep, createHistogram, TimeGrid } from "./histogram.js";
 import { showMessages } from "./messages.js";
 import { createMetrics } from "./metrics.js";
 import { addFilter } from "./query-text.js";
+import { markRises } from "./rise-marks.js";
 import { RowLinks } from "./row-links.js";
 import { readUrl } from "./url.js";
 
@@ -74,6 +75,7 @@ export async function showCharts(queries, axis) {
     };
   /** @type {PromiseWithResolvers<TimeGrid | undefined>} */
   const firstGrid = Promise.withResolvers();
+  getElement("histogram").ariaBusy = "true";
   queries
     .showChart(
       "histogram",
@@ -82,10 +84,16 @@ export async function showCharts(queries, axis) {
       ({ row: rows = [], summary }, isLast) => {
         const grid = new TimeGrid(axis, step, rows);
         if (isLast || summary.final) firstGrid.resolve(grid);
-        return createHistogram(grid, [summary, queries.summary], createZoom(grid));
+        return createHistogram(grid, createZoom(grid));
       },
     )
-    .then(() => firstGrid.resolve(undefined));
+    .then(async (result) => {
+      firstGrid.resolve(undefined);
+      if (result)
+        await markRises(queries, new TimeGrid(axis, step, result.row ?? []), result.summary, createZoom);
+      if (!queries.signal.aborted) getElement("histogram").ariaBusy = "false";
+    })
+    .catch(showError);
   /** @type {Parameters} */
   const figures = { by, share, value, offset };
   const sortNeeds = sort === "share" ? share : sort !== "duration" && value;

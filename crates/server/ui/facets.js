@@ -125,6 +125,19 @@ export function listGroupCandidates(command, query, { group, count }, rows, tota
 }
 
 /**
+ * The option `group` that selects exactly the traces of `row`, or all others.
+ * @param {Parameters} query
+ * @param {Row} row
+ * @param {boolean} isExcluded
+ */
+export function addGroupFilter({ query, group: previous }, { group }, isExcluded) {
+  const [[name, value]] = Object.entries(group);
+  const text = value === null ? "" : `=${/^[\w./@-]+$/.test(value) ? value : JSON.stringify(value)}`;
+  const filter = `${isExcluded ? "!" : ""}${listStepFilters(query).length}:${name}${text}`;
+  return previous ? `${previous}\n${filter}` : filter;
+}
+
+/**
  * The filters that may select the events of a template, the most readable first. None is certain to, since a template
  * leaves out parts of the message, and depends on the other messages of the result.
  * @param {string} template

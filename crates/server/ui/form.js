@@ -4,7 +4,7 @@ import { addBuilder } from "./builder.js";
 import { addCompletion } from "./completion.js";
 import { getElement } from "./dom.js";
 import { detectCommand } from "./query-text.js";
-import { NO_SELECTION, navigate, OPTION_NAMES, readUrl } from "./url.js";
+import { getLookupTarget, NO_SELECTION, navigate, OPTION_NAMES, readUrl } from "./url.js";
 
 /** @import { Parameters } from "./url.js" */
 
@@ -62,6 +62,7 @@ function submitForm() {
   if (DERIVED_LOOKBACK.test(values.lookback) && isUnchanged("lookback")) {
     if (!isUnchanged("since") || !isUnchanged("query")) values.lookback = "";
   }
+  if (isUnchanged("group") && !isUnchanged("query")) values.group = "";
   const { command } = detectCommand(values.query);
   if (command !== "traces") values.sort = previous.sort === "duration" ? "" : (previous.sort ?? "");
   const view = previous.view === "graph" && command !== "trace" ? "graph" : "";
@@ -69,7 +70,8 @@ function submitForm() {
   if (values.query === previous.query) return navigate({ ...previous, ...NO_SELECTION, ...values });
   // The window of the previous query would hide an older trace.
   const hasOldWindow = isUnchanged("since") && isUnchanged("until");
-  navigate(hasOldWindow && command === "trace" ? { query: values.query } : { ...values, view });
+  if (!hasOldWindow || command !== "trace") return navigate({ ...values, view });
+  navigate({ ...getLookupTarget(values.query, values), command: "" });
 }
 
 /** @param {Parameters} parameters */

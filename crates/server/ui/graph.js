@@ -29,13 +29,13 @@ function toPattern(text) {
 }
 
 /**
- * The page of the graph's traces that have the call `edge`.
+ * The page of the graph's traces that have the call `edge`. The graph counts the calls that the timelines show, as `~>` does.
  * @param {Parameters} query
  * @param {Edge} edge
  * @param {{filter?: string, bound?: string}} callee Further tests of the callee's span.
  */
 function getEdgeTarget(query, edge, { filter = "", bound = "" } = {}) {
-  const call = `{${formatTerm("service", edge.caller)}} > {${formatTerm("service", edge.callee)}${filter}}${bound}`;
+  const call = `{${formatTerm("service", edge.caller)}} ~> {${formatTerm("service", edge.callee)}${filter}}${bound}`;
   return { ...query, query: query.query ? `(${query.query}) and (${call})` : call };
 }
 

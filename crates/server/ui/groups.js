@@ -3,7 +3,7 @@
 import { loadRows } from "./aggregates.js";
 import { createButton, createElement } from "./dom.js";
 import { exportTable } from "./export.js";
-import { createFacet, limitWait, listGroupCandidates } from "./facets.js";
+import { addGroupFilter, createFacet, limitWait, listGroupCandidates } from "./facets.js";
 import { formatCount, formatGroup, formatQuantity, formatShare } from "./format.js";
 import { getValueFormat } from "./metrics.js";
 import { navigate, readUrl } from "./url.js";
@@ -82,15 +82,24 @@ export function showGroups(queries, links, { id, title, limit, changes }, axis) 
     const getRowCount = (/** @type {Result} */ { row: others = [] }) =>
       others.find((other) => JSON.stringify(other.group) === JSON.stringify(row.group))?.count;
     const exact = links.findCandidate(command, { by: changes.by, top }, candidates, row.count, getRowCount);
-    const target = exact.then((candidate) => candidate && queries.getTarget(candidate.query));
-    const noun = isSearch ? "line" : "trace";
+    /** @type {(isExcluded: boolean) => Parameters} */
+    const getGroupTarget = (isExcluded) => ({
+      ...queries.getTarget(queries.query.query),
+      group: addGroupFilter(queries.query, row, isExcluded),
+    });
+    const target = exact.then((candidate) => {
+      if (candidate) return queries.getTarget(candidate.query);
+      return isSearch ? undefined : getGroupTarget(false);
+    });
     /** @type {(query: string, expected: string) => void} */
     const openNearest = (query, expected) => {
-      const note = `${expected} This is the nearest query, and its results may differ: it tests every value that a ${noun} has.`;
+      const note = `${expected} This is the nearest query, and its results may differ: it tests every value that a line has.`;
       navigate(queries.getTarget(query), "pushState", note);
     };
     const facet = createFacet(name, figures, target, () =>
-      openNearest(candidates[0].query, `The group ${name} had ${formatQuantity(row.count, noun)}.`),
+      isSearch
+        ? openNearest(candidates[0].query, `The group ${name} had ${formatQuantity(row.count, "line")}.`)
+        : navigate(getGroupTarget(false)),
     );
     const excludeGroup = async () => {
       const candidate = await limitWait(exact);
@@ -99,8 +108,9 @@ export function showGroups(queries, links, { id, title, limit, changes }, axis) 
       const isExact = candidate && (await limitWait(links.hasCount(exclusion, restCount)));
       if (queries.signal.aborted) return;
       if (isExact) navigate(queries.getTarget(exclusion));
+      else if (!isSearch) navigate(getGroupTarget(true));
       else
-        openNearest(exclusion, `Without the group ${name}, there were ${formatQuantity(restCount, noun)}.`);
+        openNearest(exclusion, `Without the group ${name}, there were ${formatQuantity(restCount, "line")}.`);
     };
     const exclude = createButton("×", excludeGroup, "exclude");
     exclude.title = exclude.ariaLabel = `Exclude ${name}`;

@@ -1,16 +1,13 @@
 // Counts over time.
 
-import { createButton, createElement } from "./dom.js";
-import { formatCount, formatNumber, formatTime } from "./format.js";
-import { findRise } from "./rise.js";
-import { findMedianLogStart, listLogStarts } from "./summary.js";
+import { createElement } from "./dom.js";
+import { formatCount, formatTime } from "./format.js";
+import { findMedianLogStart } from "./summary.js";
 
 /** @import { Row, Summary, TimeWindow } from "./records" */
 
 const MAX_BUCKET_COUNT = 150;
 const MIN_MERGED_BUCKET_COUNT = 30;
-/** The buckets before a rise that a zoom to it keeps. */
-const RISE_MARGIN_BUCKET_COUNT = 5;
 const STEPS_IN_SECONDS = [0.01, 0.1, 1, 2, 5, 10, 30, 60, 120, 300, 600, 1800, 3600, 7200, 21600, 86400];
 
 /**
@@ -19,8 +16,8 @@ const STEPS_IN_SECONDS = [0.01, 0.1, 1, 2, 5, 10, 30, 60, 120, 300, 600, 1800, 3
  * @param {number} preferredStep That of a saved query, or NaN. It is used unless it makes too many buckets.
  * @param {number} offset A width that divides it is preferred, unless it is 0 or NaN.
  */
-export function chooseStep({ since, until }, preferredStep, offset) {
-  const minStep = (Date.parse(until) - Date.parse(since)) / MAX_BUCKET_COUNT;
+export function chooseStep({ since, until }, preferredStep, offset, maxBucketCount = MAX_BUCKET_COUNT) {
+  const minStep = (Date.parse(until) - Date.parse(since)) / maxBucketCount;
   const steps = [preferredStep, ...STEPS_IN_SECONDS.map((seconds) => 1000 * seconds)].filter(
     (step) => step >= minStep,
   );
@@ -55,6 +52,14 @@ export class TimeGrid {
     return index === this.bucketCount
       ? this.window.until
       : new Date(this.#start + index * this.step).toISOString();
+  }
+
+  /**
+   * The index of the bucket that has `time`, plus the share of that bucket before it.
+   * @param {string} time
+   */
+  getPosition(time) {
+    return (Date.parse(time) - this.#start) / this.step;
   }
 
   /** @param {number} index */
@@ -138,44 +143,34 @@ function createEarlierNote(rows) {
 }
 
 /**
- * Where the rate rose. The end of a gap in the coverage is no rise, and the start of a log may be none.
+ * The times of a chart's two ends, with `children` between them.
  * @param {TimeGrid} grid
- * @param {Summary[]} summaries
+ * @param {...Node} children
  */
-function describeRise(grid, summaries) {
-  // The first bucket with logs is usually cut.
-  const firstIndex = Math.max(...summaries.map((summary) => grid.findFirstLoggedIndex(summary))) + 1;
-  const rise = findRise(grid.rows.slice(firstIndex).map((row) => row?.count ?? 0));
-  if (!rise) return undefined;
-  const index = firstIndex + rise.index;
-  const isGapEnd = grid.isPartial(index - 1) && !grid.isPartial(Math.min(index + 1, grid.bucketCount - 1));
-  if (isGapEnd) return undefined;
-  const time = grid.getTime(index);
-  const isNear = (/** @type {string} */ start) => Math.abs(Date.parse(start) - Date.parse(time)) <= grid.step;
-  const facts = [
-    `rate rose ${Number.isFinite(rise.ratio) ? `${formatNumber(rise.ratio)}×` : "from 0"} at ${formatTime(time)}`,
-    grid.isPartial(index) ? "in the covered logs" : [],
-    summaries.flatMap(listLogStarts).some(isNear) ? "where some logs start" : [],
-  ];
-  return { index, text: facts.flat().join(", ") };
+export function createAxis({ window }, ...children) {
+  const [start, end] = [formatTime(window.since), `${formatTime(window.until)} UTC`];
+  return createElement(
+    "div",
+    "axis",
+    createElement("span", "", start),
+    ...children,
+    createElement("span", "", end),
+  );
 }
 
 /**
  * @param {TimeGrid} grid
- * @param {Summary[]} summaries Those that may know where the logs start.
  * @param {(first: number, end: number) => void} zoom Gets the selected range.
  */
-export function createHistogram(grid, summaries, zoom) {
-  const { rows, window, step } = grid;
+export function createHistogram(grid, zoom) {
+  const { rows, step } = grid;
   const maxCount = Math.max(0, ...rows.flatMap((row) => [row?.count ?? 0, row?.previous?.count ?? 0]));
-  const rise = describeRise(grid, summaries);
   const chart = createBuckets(grid, "Histogram", zoom, (index) => {
     const { count = 0, partial = false, covered, previous } = rows[index] ?? {};
     const bar = createElement("div", "");
     bar.style.height = count > 0 ? `max(2px, ${(100 * count) / maxCount}%)` : "0";
     const bucket = createElement("div", partial ? "bucket partial" : "bucket", bar);
     bucket.classList.toggle("cut", Boolean(covered));
-    bucket.classList.toggle("rise", index === rise?.index);
     bucket.title = `${formatTime(grid.getTime(index))}: ${formatCount(count)}${partial ? " in the covered logs" : ""}`;
     if (covered) bucket.title += ", in the window's part of this bucket";
     if (previous) bucket.title += `, earlier ${formatCount(previous.count)}${previous.partial ? "?" : ""}`;
@@ -192,16 +187,7 @@ export function createHistogram(grid, summaries, zoom) {
     "hint",
     `peak ${formatCount(maxCount)} per ${step / 1000} s${legend} · drag to zoom`,
   );
-  const zoomToRise = () => rise && zoom(Math.max(0, rise.index - RISE_MARGIN_BUCKET_COUNT), grid.bucketCount);
-  const axis = createElement(
-    "div",
-    "axis",
-    createElement("span", "", formatTime(window.since)),
-    hint,
-    rise ? createButton(rise.text, zoomToRise, "rise-label") : "",
-    createElement("span", "", `${formatTime(window.until)} UTC`),
-  );
-  return [chart, axis, createEarlierNote(rows)];
+  return [chart, createAxis(grid, hint), createEarlierNote(rows)];
 }
 
 /**

@@ -2,7 +2,7 @@
 
 import { decodeFields, runQuery } from "./api.js";
 import { createButton, createElement, getElement, highlightText, showError } from "./dom.js";
-import { addMilliseconds, cleanText, getText } from "./format.js";
+import { addMilliseconds, cleanText, formatQuantity, getText } from "./format.js";
 import {
   escapeRegex,
   formatExactTerm,
@@ -25,6 +25,9 @@ const MAX_FILTER_LENGTH = 4096;
 const MAX_COLUMN_COUNT = 64;
 /** The start of a line's text that a search for the line tests. */
 const MAX_PREFIX_LENGTH = 200;
+const MAX_INLINE_VALUE_LENGTH = 40;
+const INITIAL_TEXT_LENGTH = 10_000;
+const FIELD_PAGE_SIZE = 300;
 
 /**
  * @param {Line} line
@@ -41,10 +44,10 @@ export function showInspector(line, highlighter, signal, needsMargin = false) {
   const body = createElement(
     "div",
     "scroll",
-    createElement("pre", "message", highlightText(cleanText(line.message), highlighter)),
+    createTextBlock("message", line.message, highlighter),
     fields,
     createElement("pre", "muted", `${line.node}:${line.path} at byte ${line.offset} · ${line.time}`),
-    createElement("pre", "raw muted", cleanText(text)),
+    createTextBlock("raw muted", text),
   );
   const nearby = {
     query: formatTerm("node", line.node),
@@ -85,14 +88,46 @@ export function showInspector(line, highlighter, signal, needsMargin = false) {
   }
   decodeFields(text, signal)
     .then((decoded) => (decoded.length > 0 ? decoded : fetchColumns(line, signal).catch(() => [])))
-    .then((decoded) => {
-      for (const field of decoded) {
-        fields.append(
-          createFieldRow(field, formatExactTerm(getLoggedName(field.name), field.value), needsMargin),
-        );
-      }
-    })
+    .then((decoded) => appendFieldRows(fields, decoded, needsMargin))
     .catch(showError);
+}
+
+/**
+ * Appends the first of `fields` to `list`, and a button for the next ones.
+ * @param {HTMLElement} list
+ * @param {Field[]} fields
+ * @param {boolean} needsMargin
+ */
+function appendFieldRows(list, fields, needsMargin) {
+  for (const field of fields.slice(0, FIELD_PAGE_SIZE)) {
+    list.append(createFieldRow(field, formatExactTerm(getLoggedName(field.name), field.value), needsMargin));
+  }
+  const rest = fields.slice(FIELD_PAGE_SIZE);
+  const showMore = (/** @type {HTMLElement} */ button) => {
+    button.remove();
+    appendFieldRows(list, rest, needsMargin);
+  };
+  if (rest.length > 0)
+    list.append(createButton(`Show more of ${formatQuantity(rest.length, "further field")}`, showMore));
+}
+
+/**
+ * The start of `text`, and a button that doubles it. The layout of a whole long text takes seconds.
+ * @param {string} className
+ * @param {string} text
+ * @param {RegExp} [highlighter]
+ */
+function createTextBlock(className, text, highlighter) {
+  const block = createElement("pre", className);
+  const cleaned = cleanText(text);
+  const showText = (/** @type {number} */ length) => {
+    block.replaceChildren(highlightText(cleaned.slice(0, length), highlighter));
+    if (length >= cleaned.length) return;
+    const label = `Show more of ${formatQuantity(cleaned.length - length, "further character")}`;
+    block.append(createButton(label, () => showText(2 * length)));
+  };
+  showText(INITIAL_TEXT_LENGTH);
+  return block;
 }
 
 export function closeInspector() {
@@ -136,8 +171,11 @@ async function fetchColumns(line, signal) {
     const { line: lines = [] } = await runQuery("search", { ...parameters, fields }, signal);
     columns.push(...Object.entries(lines.find(({ id }) => id === line.id)?.fields ?? {}));
   }
+  const shownValues = [null, line.message, line.trace_id];
   return columns
-    .filter(([name, value]) => value !== null && ![".time", ".level", ".message"].includes(name))
+    .filter(
+      ([name, value]) => !shownValues.includes(value) && ![".time", ".level", ".message"].includes(name),
+    )
     .map(([name, value]) => ({ name: name.slice(1), value: String(value) }));
 }
 
@@ -159,14 +197,12 @@ function createCopyButton(label, text) {
  */
 function createFieldRow({ name, value }, term, needsMargin) {
   const createFilterLink = (/** @type {string} */ text, /** @type {boolean} */ isExcluded) =>
-    term.length > MAX_FILTER_LENGTH
-      ? createElement("span", "")
-      : createLink(text, narrowQuery(term, isExcluded, needsMargin));
+    term.length > MAX_FILTER_LENGTH ? "" : createLink(text, narrowQuery(term, isExcluded, needsMargin));
   return createElement(
     "div",
-    "field",
+    value.length > MAX_INLINE_VALUE_LENGTH || value.includes("\n") ? "field long" : "field",
     createElement("span", "muted", cleanText(name)),
-    createElement("pre", "", cleanText(value)),
+    createTextBlock("", value),
     createFilterLink("filter", false),
     createFilterLink("exclude", true),
     createCopyButton("copy", value),
@@ -216,7 +252,7 @@ async function showContext(line, body, signal) {
     signal,
   ).finally(() => body.replaceChildren());
   const blocks = sortByPosition(lines).map((other) =>
-    createElement("pre", other.id === line.id ? "matched" : "", cleanText(getText(other))),
+    createTextBlock(other.id === line.id ? "matched" : "", getText(other)),
   );
   body.replaceChildren(createCoverageNote(summary), ...blocks);
   body.querySelector(".matched")?.scrollIntoView({ block: "center" });

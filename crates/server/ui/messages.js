@@ -21,7 +21,7 @@ const BASELINE_LOOKBACK_MILLISECONDS = 3_600_000;
 /** A routine message is absent from a baseline in which its rate predicts this many events in 5% of the cases. */
 const MIN_EXPECTED_COUNT = 3;
 /** The parameters that only a page of traces has. */
-const NO_TRACE_PARAMETERS = { by: "", value: "", share: "", sort: "", lookback: "" };
+const NO_TRACE_PARAMETERS = { by: "", value: "", share: "", sort: "", lookback: "", group: "" };
 
 /**
  * Marks the templates that the baseline lacks. A rare one is expected to be absent by chance, so it is only `new?`.
@@ -58,7 +58,7 @@ function listNewMessages(result, newSince, until) {
 function markRise(pattern, since) {
   const { start, step_seconds, counts } = pattern.histogram;
   const firstIndex = Math.max(0, Math.ceil((Date.parse(since) - Date.parse(start)) / (1000 * step_seconds)));
-  const rise = findRise(counts.slice(firstIndex));
+  const rise = findRise(counts.slice(firstIndex), 1000 * step_seconds);
   if (!rise) return { pattern };
   const time = addMilliseconds(start, 1000 * step_seconds * (firstIndex + rise.index));
   return { pattern, mark: "rising", description: `Its rate rose at about ${formatTime(time)}` };

@@ -2,9 +2,21 @@
 
 import { NO_SELECTION, readUrl } from "./url.js";
 
-/** 32 hexadecimal digits, a UUID with or without `req-`, or a `traceparent` with or without its name. */
-const TRACE_ID =
-  /^(?:([0-9a-f]{32}|(?:req-)?[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})|(?:traceparent\W+)?[0-9a-f]{2}-([0-9a-f]{32})-[0-9a-f]{16}-[0-9a-f]{2})$/i;
+/** The spellings of 64 or 128 bits, and the headers that carry them. The group of each is the ID. */
+const TRACE_IDS = [
+  /^([0-9a-f]{32}|[0-9a-f]{16}|\d{17,20})$/i,
+  /^((?:req-)?[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})$/i,
+  /^(?:traceparent\W+)?[0-9a-f]{2}-([0-9a-f]{32})-[0-9a-f]{16}-[0-9a-f]{2}$/i,
+  // X-Ray, B3 and Jaeger.
+  /^(?:x-amzn-trace-id\W+)?(?:root=)?(1-[0-9a-f]{8}-[0-9a-f]{24})(?:;\S*)?$/i,
+  /^([0-9a-f]{32}|[0-9a-f]{16})(?:-[0-9a-f]{16}(?:-[01d](?:-[0-9a-f]{16})?)?|(?::[0-9a-f]{1,16}){3})$/i,
+  // A ULID, and base64.
+  /^([0-7][0-9a-hjkmnp-tv-z]{25})$/i,
+  /^([a-z0-9+/]{22}==|[a-z0-9+/]{11}=(?<=\d.*))$/i,
+];
+/** A filter that may be a pasted ID: one word with a digit, or the field of an ID with its value. */
+const POSSIBLE_ID =
+  /^(?:([\w.@-]*(?:trace|request|correlation)[_.-]?id)[=:]\s*"?([^\s"*]+)"?|((?=.*\d)\w[\w.+/-]{7,}))$/i;
 /** A term with an optional negation and field: a quoted or a bare value. */
 const TERM = /(not\s+|[-!])?(?:([\w.@]+)(!=|!~|[<>]=?|[:=~]))?(?:"((?:[^"\\]|\\.)*)"|([^\s(){}"]+))/giu;
 const KEYWORDS = /^(and|or|not|then|times|within|in)$/i;
@@ -20,9 +32,18 @@ const BYTES_MARK = /(?<=\\x[89a-f][0-9a-f].*) \(not UTF-8\)$/s;
  * @param {string} text
  */
 export function detectCommand(text) {
-  const id = TRACE_ID.exec(text.trim());
-  if (id) return { command: "trace", query: id[1] ?? id[2] };
+  const [id] = TRACE_IDS.flatMap((spelling) => spelling.exec(text.trim())?.[1] ?? []);
+  if (id) return { command: "trace", query: id };
   return { command: /^[\s(]*\{/.test(text) ? "traces" : "search", query: text };
+}
+
+/**
+ * The ID that the filter `text` may stand for, and whether a field's name says so.
+ * @param {string} text
+ */
+export function findPossibleId(text) {
+  const [, field, value, word] = POSSIBLE_ID.exec(text.trim()) ?? [];
+  return { id: /** @type {string | undefined} */ (value ?? word), isNamed: Boolean(field) };
 }
 
 /**

@@ -10,10 +10,20 @@ import { followLines } from "./follow.js";
 import { getOrder } from "./form.js";
 import { addMilliseconds, formatTime } from "./format.js";
 import { LineView } from "./line-view.js";
-import { createHighlighter, detectCommand, quoteValue } from "./query-text.js";
+import { createNotice } from "./notices.js";
+import { createHighlighter, detectCommand, findPossibleId, quoteValue } from "./query-text.js";
 import { createCoverage, createSummary, describeWait, listLogStarts } from "./summary.js";
 import { TraceView } from "./trace-view.js";
-import { createLink, formatUrl, NO_SELECTION, navigate, pickOptions, readUrl, updateUrl } from "./url.js";
+import {
+  createLink,
+  formatUrl,
+  getLookupTarget,
+  NO_SELECTION,
+  navigate,
+  pickOptions,
+  readUrl,
+  updateUrl,
+} from "./url.js";
 
 /** @import { Progress, Result, Summary, TimeWindow } from "./records" */
 /** @import { Parameters } from "./url.js" */
@@ -54,7 +64,8 @@ export class ResultPage {
     const detected = command ? { command, query } : detectCommand(query);
     this.#command = detected.command;
     this.#query = { ...pickOptions(parameters), query: detected.query, since, until, limit };
-    if (this.#command === "search") Object.assign(this.#query, { key: "", link: "", "no-link": "" });
+    if (this.#command === "search")
+      Object.assign(this.#query, { key: "", link: "", "no-link": "", group: "" });
     const isByDuration = this.#command === "traces" && sort === "duration";
     this.#order = this.#command === "trace" ? {} : { reverse, sort: isByDuration ? sort : "" };
     this.#end = until || this.#command === "trace" || Date.parse(since) > Date.now() ? "" : "now";
@@ -252,6 +263,30 @@ export class ResultPage {
     return buttons.map((button) => button || "");
   }
 
+  /** Opens the timeline if the filter, which has no lines, is the ID of a trace. Returns whether it is. */
+  async #openPastedId() {
+    const { id } = findPossibleId(this.#query.query);
+    if (!id) return false;
+    const target = getLookupTarget(id, readUrl());
+    const parameters = { ...pickOptions(target), query: id, revisions: "true" };
+    getElement("progress").textContent = "Looking it up as an ID";
+    try {
+      for await (const { trace } of streamRevisions("trace", parameters, this.#signal)) {
+        if (!trace) continue;
+        const note = `No line in the window matched ${this.#query.query}, so it was looked up as an ID in the whole retention.`;
+        navigate(target, "replaceState", note);
+        return true;
+      }
+    } catch (error) {
+      this.#signal.throwIfAborted();
+      getElement("link-note").append(
+        createNotice(`The lookup as an ID failed: ${/** @type {Error} */ (error).message}`),
+      );
+    }
+    getElement("progress").replaceChildren();
+    return false;
+  }
+
   /**
    * Offers a way out of an empty result.
    * @param {Summary} summary
@@ -272,6 +307,7 @@ export class ResultPage {
       }
       return getElement("link-note").append(createLink("Search for this ID as a word", search));
     }
+    if (this.#command === "search" && (await this.#openPastedId())) return;
     if (status !== "complete") return;
     const range = await findLogRange(summary, this.#signal, true);
     if (range?.isComplete && (range.until <= coverage.since || coverage.until <= range.since)) {

@@ -26,9 +26,10 @@ export const OPTION_NAMES = [
   "link",
   "no-link",
   "certain",
+  "group",
 ];
 /** What joins the values of a repeated parameter. @type {Record<string, string | undefined>} */
-const SEPARATORS = { by: ",", link: "\n", extract: "\n" };
+const SEPARATORS = { by: ",", link: "\n", extract: "\n", group: "\n" };
 
 /**
  * Takes the API's spellings too, as saved queries and the links of alerts have them.
@@ -61,6 +62,16 @@ export function encodeParameters(parameters) {
  */
 export function pickOptions(parameters) {
   return Object.fromEntries(OPTION_NAMES.map((name) => [name, parameters[name]]));
+}
+
+/**
+ * The page that looks `id` up in the whole retention.
+ * @param {string} id
+ * @param {Parameters} parameters Those whose options apply.
+ * @returns {Parameters}
+ */
+export function getLookupTarget(id, parameters) {
+  return { ...pickOptions(parameters), lookback: "", certain: "", group: "", query: id, command: "trace" };
 }
 
 /** @returns {Parameters} */

@@ -2,7 +2,7 @@
 
 use super::commands::check_filter;
 use super::common::parse_bound;
-use super::{ArgumentError, BuildQuery, CommonArguments, LinkArguments};
+use super::{ArgumentError, BuildQuery, CommonArguments, GroupArguments, LinkArguments};
 use crate::Query;
 use insitu_model::causes::{Analysis, DEFAULT_EVENT_SAMPLE, DEFAULT_TRACE_SAMPLE, MAX_SAMPLE_SIZE};
 use insitu_model::request::Operation;
@@ -74,6 +74,8 @@ pub struct CompareArguments {
     pub common: CommonArguments,
     #[command(flatten)]
     pub links: LinkArguments,
+    #[command(flatten)]
+    pub groups: GroupArguments,
 }
 
 impl BuildQuery for CompareArguments {
@@ -100,6 +102,7 @@ impl BuildQuery for CompareArguments {
         };
         let mut request = self.common.build_request(operation, now)?;
         self.links.apply_to(&mut request)?;
+        self.groups.apply_to(&mut request)?;
         if self.common.limit.is_none() {
             request.options.limit = Some(DEFAULT_DIFFERENCE_COUNT);
         }

@@ -134,6 +134,8 @@ pub struct TracesArguments {
     pub common: CommonArguments,
     #[command(flatten)]
     pub links: LinkArguments,
+    #[command(flatten)]
+    pub groups: super::GroupArguments,
 }
 
 impl BuildQuery for TracesArguments {
@@ -169,6 +171,7 @@ impl BuildQuery for TracesArguments {
             .common
             .build_request(Operation::Traces { pattern, aggregate }, now)?;
         self.links.apply_to(&mut request)?;
+        self.groups.apply_to(&mut request)?;
         request.options.only_certain = self.certain;
         request.options.sorts_by_duration = self.sort.is_some();
         request.options.is_reversed = self.reverse;

@@ -174,6 +174,7 @@ impl CommonArguments {
                 .unwrap_or(defaults.max_timeline_events),
             fields,
             only_certain: false,
+            group_filters: Vec::new(),
             nodes: self.nodes.clone(),
             explain: self.explain,
             revisions: false,

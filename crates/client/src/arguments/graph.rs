@@ -1,6 +1,6 @@
 //! The arguments of `graph`.
 
-use super::{ArgumentError, BuildQuery, CommonArguments, LinkArguments};
+use super::{ArgumentError, BuildQuery, CommonArguments, GroupArguments, LinkArguments};
 use crate::Query;
 use insitu_model::causes::Analysis;
 use insitu_model::request::Operation;
@@ -19,6 +19,8 @@ pub struct GraphArguments {
     pub common: CommonArguments,
     #[command(flatten)]
     pub links: LinkArguments,
+    #[command(flatten)]
+    pub groups: GroupArguments,
 }
 
 impl BuildQuery for GraphArguments {
@@ -38,6 +40,7 @@ impl BuildQuery for GraphArguments {
         };
         let mut request = self.common.build_request(operation, now)?;
         self.links.apply_to(&mut request)?;
+        self.groups.apply_to(&mut request)?;
         if self.common.limit.is_none() {
             request.options.limit = Some(DEFAULT_EDGE_COUNT);
         }

@@ -509,5 +509,8 @@ pub fn describe_query(request: &Request) -> Option<String> {
         Some(Analysis::Graph) => "graph",
         None => command,
     };
-    (!text.is_empty()).then(|| format!("insitu {command} '{}'", escape_text(text)))
+    let groups = (request.options.group_filters.iter())
+        .map(|group| format!(" --group '{}'", escape_text(group)));
+    let groups = String::from_iter(groups);
+    (!text.is_empty()).then(|| format!("insitu {command} '{}'{groups}", escape_text(text)))
 }

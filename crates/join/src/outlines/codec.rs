@@ -65,10 +65,13 @@ pub(super) struct Previous {
     pub spans: [Option<SpanKey>; 2],
 }
 
+/// An event's value of the field of `--by`, and then that of each filter on groups.
+pub(super) type GroupValues<'a> = Vec<Option<&'a [u8]>>;
+
 /// What few events have, or few queries need.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct EventDetails<'a> {
-    /// Of the field of `--by`.
+    /// Of the field of `--by`. In a query with filters on groups, it is [`GroupValues`].
     #[serde(borrow, with = "serde_bytes")]
     pub value: Option<&'a [u8]>,
     /// Without it, [`SHOWS_PROGRESS`] is unknown too.

@@ -1,7 +1,7 @@
 //! Finds each trace's verdict, duration, group and calls from its outline.
 
 use super::OutlineSpec;
-use super::codec::IS_FROM_LINK_FIELD;
+use super::codec::{GroupValues, IS_FROM_LINK_FIELD};
 use super::reader::{DecodedTrace, PageReader};
 use crate::evaluator::{Evaluator, Outcome};
 use crate::trace_facts::find_group;
@@ -15,6 +15,7 @@ use insitu_model::graph::{EdgeCounts, Edges};
 use insitu_model::store::Work;
 use insitu_model::timeline::{Doubt, GetClock, Outline, TraceSpans};
 use insitu_query::Micros;
+use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -134,8 +135,8 @@ impl PageEvaluator<'_> {
         let (spec, mut result) = (self.request.spec, TraceResult::default());
         let outline = Outline::new(trace.events.clone(), self.get_clock);
         let has_named_spans = (trace.texts.iter()).any(|it| !it.details.named_spans.is_empty());
-        let findings = match has_named_spans || spec.needs_first_error {
-            true => outline.examine_texts(trace, spec.needs_first_error),
+        let findings = match has_named_spans || spec.reads_first_error() {
+            true => outline.examine_texts(trace, spec.reads_first_error()),
             false => Default::default(),
         };
         if trace.lacks_evidence.get() {
@@ -144,7 +145,8 @@ impl PageEvaluator<'_> {
         }
         self.add_doubt(Doubt::Parent, trace, findings.undecided_parents);
         if spec.tests_spans {
-            let outcome = self.find_outcome(trace, &outline);
+            let outcome = (self.find_outcome(trace, &outline))
+                .filter(|_| self.test_group_filters(trace, &findings.first_errors));
             result.verdict = outcome.map(Outcome::get_verdict);
             result.is_undecided = outcome == Some(Outcome::Undecided);
             if outcome.is_none() {
@@ -158,24 +160,56 @@ impl PageEvaluator<'_> {
         if spec.needs_edges {
             self.add_edges(&outline.list_spans());
         }
-        let get_value = |index: &u32| trace.texts[*index as usize].details.value;
-        let group = if spec.needs_first_error {
-            let group = findings.first_errors.last().and_then(get_value);
-            let others = (findings.first_errors.into_iter()).filter(|it| get_value(it) != group);
-            self.add_doubt(Doubt::Recovery, trace, others);
-            group
-        } else if spec.field.is_some() {
-            let facts = trace.texts.iter().map(|text| EventFacts {
-                value: text.details.value,
-                ..EventFacts::default()
-            });
-            let events = Vec::from_iter(trace.step_events.iter().copied().zip(facts));
-            find_group(&events, get_positive_steps(self.request.context.pattern))
-        } else {
-            None
-        };
-        result.group = group.map(Box::from);
+        if spec.field.is_some() {
+            let first_errors = spec.needs_first_error.then_some(&findings.first_errors[..]);
+            let group = self.find_group(trace, (0, StepMask::MAX), first_errors, |value| value);
+            result.group = group.map(Box::from);
+        }
         result
+    }
+
+    fn test_group_filters(&mut self, trace: &DecodedTrace<'_>, first_errors: &[u32]) -> bool {
+        let mut filters = self.request.spec.group_filters.iter().zip(1..);
+        filters.all(|((filter, _), column)| {
+            let first_errors = filter.is_of_first_error.then_some(first_errors);
+            self.find_group(trace, (column, filter.steps), first_errors, |value| {
+                filter.accepts(value)
+            })
+        })
+    }
+
+    /// What `map_value` makes of the trace's group by the field that has the index `column` in [`GroupValues`], as if
+    /// the pattern had only `steps`. With `first_errors`, the last of those decides, and each other one that would
+    /// change the result is a doubt.
+    fn find_group<'a, T: PartialEq>(
+        &mut self,
+        trace: &DecodedTrace<'a>,
+        (column, steps): (usize, StepMask),
+        first_errors: Option<&[u32]>,
+        map_value: impl Fn(Option<&'a [u8]>) -> T,
+    ) -> T {
+        let has_columns = !self.request.spec.group_filters.is_empty();
+        let get_value = |index: u32| match trace.texts[index as usize].details.value? {
+            bytes if has_columns => *postcard::from_bytes::<GroupValues<'a>>(bytes)
+                .ok()?
+                .get(column)?,
+            value => Some(value),
+        };
+        if let Some(errors) = first_errors {
+            let group = map_value(errors.last().copied().and_then(get_value));
+            let others = errors
+                .iter()
+                .filter(|it| map_value(get_value(**it)) != group);
+            self.add_doubt(Doubt::Recovery, trace, others.copied());
+            return group;
+        }
+        let facts = (0..).map(|index| EventFacts {
+            value: get_value(index),
+            ..EventFacts::default()
+        });
+        let events = Vec::from_iter(trace.step_events.iter().copied().zip(facts));
+        let steps = steps & get_positive_steps(self.request.context.pattern);
+        map_value(find_group(&events, steps))
     }
 
     /// A trace that matches under only one reading of its stated durations is possible.

@@ -51,11 +51,21 @@ impl<'a> OutlineWriter<'a> {
         let event = OutlineEvent::from_line(line);
         let source = self.find_source(line, &event);
         let needs_first_error = self.spec.needs_first_error;
-        let has_evidence =
-            needs_first_error && (self.reads_all_evidence || line.level >= Some(Level::Warn));
-        let target = (self.target).filter(|_| event.is_error || !needs_first_error);
-        let value = (target.zip(parsed))
-            .and_then(|(target, it)| pack_elements(target.list_elements(it.event, it.source)));
+        let has_evidence = self.spec.reads_first_error()
+            && (self.reads_all_evidence || line.level >= Some(Level::Warn));
+        let read_value = |target: &Target, is_of_first_error: bool| {
+            let parsed = parsed.filter(|_| event.is_error || !is_of_first_error)?;
+            pack_elements(target.list_elements(parsed.event, parsed.source))
+        };
+        let mut value = (self.target).and_then(|target| read_value(target, needs_first_error));
+        if !self.spec.group_filters.is_empty() {
+            let filter_values = (self.spec.group_filters.iter())
+                .map(|(filter, target)| read_value(target, filter.is_of_first_error));
+            let values = Vec::from_iter([value].into_iter().chain(filter_values));
+            let values = GroupValues::from_iter(values.iter().map(Option::as_deref));
+            let bytes = postcard::to_vec(&values).expect("a vector can grow");
+            value = Some(bytes.into());
+        }
         let details = EventDetails {
             value: value.as_deref(),
             evidence: has_evidence.then(|| RecoveryEvidence::read(line)),

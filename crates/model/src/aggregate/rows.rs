@@ -92,6 +92,9 @@ pub(super) fn split_values(mut key: &[u8]) -> impl Iterator<Item = Option<&[u8]>
     })
 }
 
+/// Ends a group with an escaped byte if another group has the text of that escape.
+pub(super) const BYTES_MARK: &str = " (not UTF-8)";
+
 pub(crate) fn escape_invalid_bytes(value: &[u8]) -> String {
     (value.utf8_chunks()).fold(String::new(), |text, chunk| {
         text + chunk.valid() + &chunk.invalid().escape_ascii().to_string()
@@ -205,7 +208,7 @@ impl Aggregate {
         let format_value = |value: &[u8]| {
             let name = escape_invalid_bytes(value);
             match name.len() != value.len() && texts_with_backslash.contains(name.as_bytes()) {
-                true => name + " (not UTF-8)",
+                true => name + BYTES_MARK,
                 false => name,
             }
         };

@@ -283,6 +283,8 @@ struct JsonQuery {
     limit: Option<u64>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     by: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    group: Vec<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     step: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -358,6 +360,7 @@ impl JsonQuery {
             until: (window.until != Micros::MAX).then_some(JsonTime(window.until)),
             limit: options.limit,
             by: operation.get_group_names(),
+            group: options.group_filters.clone(),
             step: spec.step.map(format_duration),
             value: spec.value,
             top: spec.top,
@@ -454,6 +457,7 @@ impl JsonQuery {
             options: Options {
                 limit: self.limit,
                 is_reversed: self.reverse,
+                group_filters: self.group,
                 fields: FieldOptions {
                     columns: self.fields,
                     ..FieldOptions::default()

@@ -57,6 +57,7 @@ tag_struct!(Options {
     31: is_scheduled,
     35: sorts_by_duration,
     40: follow,
+    41: group_filters,
 });
 tag_struct!(FollowPoll {
     1: number,
