@@ -71,6 +71,7 @@ pub use record_summary::RecordSummary;
 pub use skeleton::{Skeleton, Variability};
 pub use structured::delimited::Columns;
 pub use structured::journal_json::may_have_byte_array;
+pub use tables::times::SHARED_ABBREVIATIONS;
 pub use time::clock::{MAX_DAYS_BACK, ReadState, YearStart};
 pub use time::journal_queue::JournalQueue;
 pub use time::resolution::{Resolution, TimeBounds};

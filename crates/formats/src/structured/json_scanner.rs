@@ -136,5 +136,10 @@ impl<'a> Scanner<'a> {
 
 #[inline(always)]
 pub fn find_literal_end(text: &[u8], start: usize) -> usize {
-    skip_alphanumeric(text, start, *b".-+")
+    let mut end = skip_alphanumeric(text, start, *b".-+");
+    // A literal that ended inside `12é` would give the word `12`, which the text lacks.
+    while end > start && text.get(end).is_some_and(|byte| !byte.is_ascii()) {
+        end = skip_alphanumeric(text, end + 1, *b".-+");
+    }
+    end
 }

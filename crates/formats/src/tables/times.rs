@@ -59,6 +59,10 @@ pub const ABBREVIATIONS: [(&str, i32); 65] = [
     ("CLST", -180), ("FJT", 720), ("PGT", 600),
 ];
 
+/// The abbreviations that the tz database has, or had until lately, for zones with different offsets.
+pub const SHARED_ABBREVIATIONS: [&str; 8] =
+    ["IST", "CST", "CDT", "PST", "BST", "AST", "ADT", "SST"];
+
 /// The abbreviations that are also words or common acronyms.
 pub const WORD_ABBREVIATIONS: [&str; 12] = [
     "WET", "WEST", "MET", "ADT", "IDT", "CAT", "EAT", "WAT", "ICT", "AST", "WIT", "SST",

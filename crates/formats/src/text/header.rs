@@ -378,8 +378,14 @@ impl<'a> Header<'a> {
                     if self.ids.is_none() {
                         (self.ids, self.id_column_index) = (column.find_ids(), column_index);
                     }
-                    if previous.is_none() {
-                        self.untraced_service = column.find_untraced_service();
+                    // The column follows the level, or the thread after the marker.
+                    let is_thread = |thread: Column| {
+                        (line[..thread.start].trim_ascii_end())
+                            .ends_with(SERVICE_MARKER.trim_ascii_end().as_bytes())
+                    };
+                    if previous.is_none_or(is_thread) {
+                        self.untraced_service =
+                            self.untraced_service.or(column.find_untraced_service());
                     }
                 }
                 _ => {}

@@ -118,6 +118,9 @@ pub(super) fn add_id_after_label<'a>(
         + find_id(&text[start..])
             .filter(|id| meaning.encoding != Encoding::WideId || id.len() >= WIDE_ID_BYTES)?
             .len();
+    if meaning.role == Role::RequestId && end - start < WIDE_ID_BYTES {
+        end = skip_counter(text, end);
+    }
     record.add(key, &text[start..end], true, meaning);
     // Further traces of a list have the length of the first.
     while meaning.role == Role::TraceId
@@ -131,6 +134,18 @@ pub(super) fn add_id_after_label<'a>(
         end = next + id.len();
     }
     Some(end)
+}
+
+/// The end of the groups such as `:0000002A` that follow `start`. They tell the requests of one connection apart.
+fn skip_counter(text: &[u8], start: usize) -> usize {
+    let mut end = start;
+    while text.get(end) == Some(&b':')
+        && end - start < MAX_LABELLED_ID_BYTES
+        && let Some(group) = find_id(&text[end + 1..]).filter(|it| it[0].is_ascii_digit())
+    {
+        end += 1 + group.len();
+    }
+    end
 }
 
 /// The ID that `text` starts with.

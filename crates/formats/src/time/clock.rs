@@ -107,7 +107,7 @@ impl ReadState {
             .is_some_and(|previous| previous.is_date_assumed)
     }
 
-    /// Whether the last timestamp takes its zone from the source.
+    /// Whether the last timestamp takes its zone from the source, or has an abbreviation with several meanings.
     pub fn is_zone_assumed(&self) -> bool {
         self.previous
             .is_some_and(|previous| previous.is_zone_assumed)
@@ -248,7 +248,7 @@ impl Clock {
                     layout,
                     resolution,
                     is_date_assumed: self.state.is_date_assumed() && timestamp.date == Date::Absent,
-                    is_zone_assumed: timestamp.zone == Zone::Absent,
+                    is_zone_assumed: timestamp.zone.is_assumed(),
                     is_year_assumed: matches!(timestamp.date, Date::WithoutYear { .. }),
                 });
                 (time, resolution, TimeSource::Own)

@@ -40,7 +40,7 @@ pub struct TimeEvidence {
     are_duplicates_usual: bool,
     /// Most timestamps are a record's field, start their line, or follow a level.
     has_leading_times: bool,
-    /// Whether some timestamp states its zone, and whether some does not.
+    /// Whether some timestamp states its zone, and whether that of some [`Zone::is_assumed`].
     pub has_zone_kinds: [bool; 2],
 }
 
@@ -84,7 +84,7 @@ impl TimeSample {
     }
 
     fn add_zone(&mut self, timestamp: Timestamp) {
-        self.evidence.has_zone_kinds[usize::from(timestamp.zone == Zone::Absent)] = true;
+        self.evidence.has_zone_kinds[usize::from(timestamp.zone.is_assumed())] = true;
     }
 
     /// `text_lines` are the sample's other lines.

@@ -1,6 +1,7 @@
 //! Recognises timestamps by their form. [`crate::time::clock`] supplies what they leave out.
 
 use crate::scan::{is_word_byte, parse_decimal, skip_while};
+use crate::tables::times::{ABBREVIATIONS, SHARED_ABBREVIATIONS};
 use crate::time::fast::{parse_common_log_time, parse_iso_seconds, parse_utc};
 use crate::time::forms::Cursor;
 use crate::time::suffix::{SuffixRules, parse_ambiguous_abbreviation};
@@ -30,6 +31,21 @@ pub enum Zone {
     /// An index into [`crate::tables::times::ABBREVIATIONS`].
     Abbreviation(u8),
     Absent,
+}
+
+impl Zone {
+    /// Whether the offset comes from the source or from a guess, so that the time of writing may contradict it.
+    #[inline]
+    pub fn is_assumed(self) -> bool {
+        match self {
+            Zone::Offset(_) => false,
+            Zone::Abbreviation(index) => {
+                // This runs for each line, and most have `UTC`, the first one.
+                index > 0 && SHARED_ABBREVIATIONS.contains(&ABBREVIATIONS[usize::from(index)].0)
+            }
+            Zone::Absent => true,
+        }
+    }
 }
 
 /// A timestamp as it is written.

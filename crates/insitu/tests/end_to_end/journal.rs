@@ -213,6 +213,9 @@ fn a_trace_has_the_events_of_a_journal_and_of_a_plain_file() {
             ("olo", 0),
             ("*olo*", 1),
             (r#"message~"in col""#, 1),
+            (r#"~"WARN retry\w+ in""#, 1),
+            (r#"service:payment not ~"in col\w+""#, 2),
+            (r#"~"Exception.*\s+at ""#, 1),
             (r#""retrying in color""#, 1),
             ("IllegalStateException Main.java", 1),
         ] {

@@ -46,6 +46,24 @@ fn a_growing_file_in_another_zone_is_ambiguous() {
     check_outputs(logs.path(), &[(&["search", "served"], notices)]);
 }
 
+/// Bug 1740.
+#[test]
+fn a_shared_abbreviation_is_ambiguous_only_if_the_time_of_writing_contradicts_it() {
+    let logs = tempfile::tempdir().unwrap();
+    write_log(
+        logs.path(),
+        "insitu.toml",
+        "[[source]]\ntimezone = \"UTC\"\n",
+    );
+    let now = jiff::Timestamp::now();
+    for (name, minutes) in [("china.log", 480), ("chicago.log", -360)] {
+        let time = (now + jiff::SignedDuration::from_mins(minutes)).strftime("%F %T");
+        write_log(logs.path(), name, &format!("{time} CST [7] LOG:  served\n"));
+    }
+    let notices = "china.log is ambiguous: the abbreviation of the time zone has several meanings, and one was chosen, which puts the newest line 14 h after it was written; set the source's `timezone`\"]";
+    check_outputs(logs.path(), &[(&["search", "served"], notices)]);
+}
+
 #[test]
 fn a_copy_takes_the_date_in_its_name() {
     let logs = tempfile::tempdir().unwrap();

@@ -117,7 +117,7 @@ pub fn write_message_template(message: &[u8], template: &mut String) -> bool {
 pub fn write_template_of_masked(masked: &[u8], template: &mut String) -> bool {
     let text = String::from_utf8_lossy(masked);
     let may_have_status = text.starts_with('"') && text.contains("\" 0");
-    let may_name_exception = |line| get_line_name(strip_cause(line)).contains('0');
+    let may_name_exception = |line| get_line_name(strip_line_prefix(line)).contains('0');
     !may_have_status
         && !text.lines().skip(1).any(may_name_exception)
         && write_message_template(masked, template)
@@ -160,38 +160,71 @@ fn mask_message(message: &str, template: &mut String) {
     }
 }
 
-/// The first line of `message`, and the last line of its stack trace that names an exception.
+/// The first line of `message` that has any text of its own, and the last line of its stack trace that names an exception.
 pub fn split_exception(message: &str) -> (&str, Option<&str>) {
     let message = message.trim_start();
     let Some(length) = memchr(b'\n', message.as_bytes()) else {
         return (message, None);
     };
-    let (first_line, rest) = (&message[..length], &message[length + 1..]);
+    let (mut first_line, mut rest) = (&message[..length], &message[length + 1..]);
+    while !has_own_text(first_line) && !rest.trim_ascii().is_empty() {
+        (first_line, rest) = rest.split_once('\n').unwrap_or((rest, ""));
+        first_line = strip_line_prefix(first_line);
+    }
     let is_python = PYTHON_TRACE_START.find(message.as_bytes()).is_some();
-    let names_exception = |line: &&str| {
-        line.starts_with(char::is_alphabetic)
-            && (is_python || is_exception_name(get_line_name(line)))
+    let find_exception = |line| {
+        let text = strip_line_prefix(line);
+        // Python indents its frames and their source lines.
+        let is_exception = match is_python {
+            true => !line.starts_with(char::is_whitespace),
+            false => is_exception_name(get_line_name(text)),
+        };
+        (text.starts_with(char::is_alphabetic) && is_exception).then_some(text)
     };
     let mut end = rest.len();
     let starts = memrchr_iter(b'\n', rest.as_bytes()).map(|index| index + 1);
     let mut lines = starts.chain([0]).map(|start| {
-        let line = &rest[start..std::mem::replace(&mut end, start.saturating_sub(1))];
-        strip_cause(line.trim_end_matches('\r'))
+        rest[start..std::mem::replace(&mut end, start.saturating_sub(1))].trim_end_matches('\r')
     });
-    (first_line.trim_end(), lines.find(names_exception))
+    (first_line.trim_end(), lines.find_map(find_exception))
+}
+
+/// False for a line with only tags, as in Rails, or with only a category such as `Program[0]` or its scopes, as in .NET.
+fn has_own_text(line: &str) -> bool {
+    let text = strip_line_prefix(line).trim_end();
+    let is_category = text.ends_with(']') && text.contains('[') && !text.contains(' ');
+    !(text.is_empty() || is_category || text.starts_with("=> "))
 }
 
 fn is_exception_name(name: &str) -> bool {
     name.ends_with("Error") || name.ends_with("Exception")
 }
 
-fn strip_cause(line: &str) -> &str {
-    line.strip_prefix("Caused by: ").unwrap_or(line)
+/// `line` without its indentation, its tags in brackets, and the mark of a cause.
+fn strip_line_prefix(line: &str) -> &str {
+    if let Some(cause) = line.strip_prefix("Caused by: ") {
+        return cause;
+    }
+    let mut text = line.trim_start();
+    while let Some((_, rest)) = text.strip_prefix('[').and_then(|tag| tag.split_once(']'))
+        && !rest.starts_with(|character: char| !character.is_whitespace())
+    {
+        text = rest.trim_start();
+    }
+    text.strip_prefix("---> ").unwrap_or(text)
 }
 
-/// The start of a line of a stack trace, which may name an exception.
+/// The start of a line of a stack trace, which may name an exception. `::` separates the modules of Ruby.
 fn get_line_name(line: &str) -> &str {
-    line.split([':', ' ']).next().unwrap_or_default()
+    let word = line.split(' ').next().unwrap_or_default();
+    let mut end = 0;
+    while let Some(index) = word[end..].find(':') {
+        if !word[end + index..].starts_with("::") {
+            return &word[..end + index];
+        }
+        end += index + 2;
+    }
+    word
 }
 
 /// Whether `name` is a spelling of `trace_id`, `span_id` or `parent_span_id`.
@@ -351,6 +384,27 @@ mod tests {
                 "failed | x.TimeoutException: <*> s",
             ),
             (
+                "[7f3a-9c21]   \n[7f3a-9c21] NoMethodError (undefined method):\n[7f3a-9c21]   \n[7f3a-9c21] app/a.rb:12",
+                "NoMethodError (undefined method):",
+            ),
+            (
+                "failed\n[7f3a] ActionView::Template::Error (no partial):\n[7f3a] app/a.rb:12",
+                "failed | ActionView::Template::Error (no partial):",
+            ),
+            (
+                "Program[0]\n      => RequestPath:/order/7\n      retrying charge",
+                "retrying charge",
+            ),
+            (
+                "A.Kestrel[13]\n      Unhandled.\n      System.AggregateException: a\n       ---> System.IO.IOException: b\n         at A.B()",
+                "Unhandled. | System.IO.IOException: b",
+            ),
+            (
+                "failed\njava.io.IOException: a\n\tSuppressed: x.CloseException: b\n\tCaused by: x.OtherException: c",
+                "failed | java.io.IOException: a",
+            ),
+            ("[main] started\n  on port 80", "[main] started"),
+            (
                 "failed\nTraceback (most recent call last):\n  File \"a\"\ndb.Canceled: 'q'",
                 "failed | db.Canceled: '<*>'",
             ),
@@ -371,7 +425,11 @@ mod tests {
     #[test]
     fn a_masked_message_has_the_template_of_its_messages() {
         use rand::prelude::*;
-        const PARTS: [&str; 30] = [
+        const PARTS: [&str; 34] = [
+            "\n[0] ",
+            "\n  ",
+            "::",
+            "=> ",
             " ",
             " ",
             " ",

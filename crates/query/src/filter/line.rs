@@ -4,7 +4,9 @@ use super::RequiredWord;
 use super::text::Phrase;
 use crate::words::{find_last_word, find_words, with_folded_case};
 use bumpalo::Bump;
-use insitu_formats::{Event, strip_color, strip_escaped_color, unescape};
+use insitu_formats::{
+    Event, LineFormat, may_have_byte_array, strip_color, strip_escaped_color, unescape,
+};
 use std::ops::Range;
 
 /// Only this many words of a phrase must occur in the event's values or names.
@@ -53,6 +55,10 @@ pub(super) fn test_line(event: &Event<'_>, test: impl Fn(&[u8]) -> bool) -> bool
                 let has_color = visible.len() < raw.len();
                 has_color && test(visible) || test(unescape(visible, &arena))
             }
+        // An entry of the journal spells some values as arrays of numbers, and has only one line of a joined message.
+        || event.format == LineFormat::Journal
+            && (may_have_byte_array(raw) || raw.contains(&b'\n'))
+            && event.fields().any(|field| is_decoded(field.value) && test(field.value))
 }
 
 /// What an event needs for a phrase to occur in its text across the end of a value or name, as `ERROR disk full` and

@@ -5,7 +5,9 @@ use crate::cache::scans::ScanCache;
 use crate::cache::time_checks::WrongZone;
 use crate::content::Content;
 use crate::snapshot::log_file::{LogFile, Part};
-use insitu_formats::{Micros, ReadState, TimeSource, find_abbreviation_offset};
+use insitu_formats::{
+    Micros, ReadState, Role, SHARED_ABBREVIATIONS, TimeSource, find_abbreviation_offset,
+};
 use insitu_logfiles::Generation;
 use insitu_model::store::Work;
 use insitu_query::time::{DAY, HOUR, MINUTE, SECOND, Window};
@@ -169,6 +171,8 @@ fn find_offset(lead: Micros, max_delay: Micros) -> Option<Micros> {
 struct LastEvent {
     time: Micros,
     is_zone_assumed: bool,
+    /// Its timestamp has a word that is a zone's abbreviation.
+    has_abbreviation: bool,
     /// The modification time of the first listing that had it, if an earlier listing lacked it.
     append_time: Option<Micros>,
     /// Its first line is the file's last, so the modification time is that of its write.
@@ -262,9 +266,15 @@ fn compare_times(
                     || is_direct && grew_since_birth
             }
         };
+    let reading = match event.has_abbreviation {
+        true => "the abbreviation of the time zone has several meanings, and one was chosen".into(),
+        false => format!(
+            "timestamps without a time zone are read as {}",
+            content.format.get_zone_name()
+        ),
+    };
     let detail = format!(
-        "timestamps without a time zone are read as {}, which puts the newest line {} h {} it was written; set the source's `timezone`",
-        content.format.get_zone_name(),
+        "{reading}, which puts the newest line {} h {} it was written; set the source's `timezone`",
         offset.abs() as f64 / HOUR as f64,
         if offset < 0 { "before" } else { "after" },
     );
@@ -287,15 +297,23 @@ fn read_last_events(content: &Content, work: &Arc<Work>) -> Option<Vec<LastEvent
     };
     let mut events = Vec::new();
     while !rest.is_empty() {
-        let mut time = None;
+        let (mut time, mut has_abbreviation) = (None, false);
         let length = parser.read(rest, true, |event| {
             time = (event.time_source == TimeSource::Own).then_some(event.time);
+            let field = event.fields().find(|field| field.role == Role::Time);
+            let words = field
+                .map_or(&[][..], |field| field.value)
+                .split(|&byte| byte == b' ');
+            has_abbreviation = words
+                .filter_map(|word| str::from_utf8(word).ok())
+                .any(|word| SHARED_ABBREVIATIONS.contains(&word));
             ControlFlow::Break(())
         });
         let history = &generation.write_history;
         let write_time = history.get_write_time(offset + (bytes.len() - rest.len()) as u64);
         events.extend(time.map(|time| LastEvent {
             time,
+            has_abbreviation,
             append_time: (write_time > history.get_write_time(0)).then_some(write_time),
             is_zone_assumed: parser.get_state().is_zone_assumed(),
             is_last_line: !rest.trim_ascii().contains(&b'\n'),
