@@ -7,6 +7,7 @@ The history behind the code: each problem, the options with their numbers, and w
 - [Access groups belong to files](design/access-groups-per-file.md)
 - [Admission and memory under overload](design/admission.md)
 - [Access groups fail closed](design/groups-fail-closed.md)
+- [Peers keep a node's list of files](design/log-records.md)
 - [One verdict for all outputs](design/one-verdict.md)
 - [Aggregates](design/aggregates.md)
 - [Alerts](design/alerts.md)

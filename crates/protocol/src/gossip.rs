@@ -31,6 +31,10 @@ pub struct Gossip {
     pub accepts_patches: bool,
     /// The fleet has registrars, and the sender lacks [`insitu_trust::TrustStore::has_caught_up`].
     pub is_catching_up: bool,
+    /// In a ping of a node with a state directory.
+    pub log_record_update: Option<crate::LogRecordUpdate>,
+    /// In the pong to such a ping.
+    pub log_record_reply: Option<crate::LogRecordReply>,
     /// That of [`insitu_trust::TrustStore::get_charter`]. 0.4.0 sends none.
     pub charter_serial: Option<u64>,
     /// Present once, if the receiver has an older one: the charter that the registrars have yet to adopt.
@@ -53,4 +57,6 @@ tag_struct!(Gossip {
     22: is_catching_up,
     23: charter_serial,
     24: pending_charter,
+    30: log_record_update,
+    31: log_record_reply,
 });

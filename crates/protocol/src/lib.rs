@@ -2,7 +2,7 @@
 //!
 //! | Module | Job |
 //! | --- | --- |
-//! | `messages`, `call`, `gossip`, `sharing` | The messages. `docs/internals/protocol.md` describes their order |
+//! | `messages`, `call`, `gossip`, `log_record`, `sharing` | The messages. `docs/internals/protocol.md` describes their order |
 //! | [`registry`] | The requests about a fleet's roster |
 //! | [`codec`], `schema`, `frames`, `wire` | Their encoding, and that of other crates' types |
 //! | `features` | The feature levels of mixed fleets |
@@ -21,6 +21,7 @@ mod features;
 mod frames;
 mod gossip;
 mod inventory;
+mod log_record;
 mod messages;
 pub mod race;
 pub mod registry;
@@ -46,6 +47,7 @@ pub use features::{FEATURE_LEVEL, FeatureLevel, QUERY_AGE_LEVEL};
 pub use frames::{Frame, FrameHeader, FrameKind, MAX_TEXT_FRAME_BYTES};
 pub use gossip::Gossip;
 pub use inventory::{InventoryVersion, get_region_label};
+pub use log_record::{LogRecord, LogRecordReply, LogRecordUpdate, RecordedFile};
 pub use messages::*;
 pub use sharing::{FileOwner, FileReport, FileSharing};
 pub use wire::{Wire, WireError, WireReader, WireWriter};

@@ -15,12 +15,14 @@ const MAX_NAMED_CONTENT_COUNT: usize = 16;
 
 impl Leaf {
     pub fn report_deleted_logs(&self, report: &mut LeafReport) {
-        self.report_deleted_content(report);
-        self.report_deleted_times(report);
+        let lost_window = self.resources.find_lost_window();
+        self.report_deleted_content(report, lost_window);
+        self.report_deleted_times(report, lost_window);
     }
 
     /// A hole that can change the count is a gap of the store's report, which a coordinator of any release understands.
-    fn report_deleted_content(&self, report: &mut LeafReport) {
+    /// `lost_window` is the time of the logs that were lost with an earlier state.
+    fn report_deleted_content(&self, report: &mut LeafReport, lost_window: Option<Window>) {
         let has_timelines = matches!(
             self.request.operation,
             Operation::Traces { .. } | Operation::Trace { .. }
@@ -38,6 +40,13 @@ impl Leaf {
         };
         let filters = self.list_counted_filters();
         let mut contents = self.get_snapshot().list_deleted_content(window, &filters);
+        let lost_window = lost_window.filter(|lost| lost.overlaps(window));
+        contents.extend(lost_window.map(|lost| DeletedContent {
+            window: lost.intersect(window),
+            path: None,
+            is_hole: false,
+            may_match: true,
+        }));
         for content in &mut contents {
             content.may_match &= content.window.overlaps(searched_window);
         }
@@ -73,7 +82,7 @@ impl Leaf {
     }
 
     /// Adds the time of each deleted log to `report`, with the margin on both sides for the trace's other steps.
-    fn report_deleted_times(&self, report: &mut LeafReport) {
+    fn report_deleted_times(&self, report: &mut LeafReport, lost_window: Option<Window>) {
         let Some(pattern) = self.statement.get_pattern() else {
             return;
         };
@@ -89,6 +98,7 @@ impl Leaf {
                 .get_snapshot()
                 .list_deleted_windows(filters)
                 .into_iter())
+            .chain(lost_window)
             .filter(|window| window.overlaps(searched_window))
             .map(|window| window.widen(options.margin, options.margin.max(options.lookback)));
             normalize_times(windows.chain(unrecorded_window).collect())

@@ -8,6 +8,7 @@ pub(crate) mod clock_steps;
 pub(crate) mod file_lists;
 pub(crate) mod followed_paths;
 pub(crate) mod followers;
+pub(crate) mod log_records;
 mod node_index;
 pub(crate) mod overload;
 mod pacer;
@@ -41,8 +42,10 @@ use insitu_protocol::runtime::{JobKind, run_blocking};
 use insitu_protocol::runtime::{Runtime, run_until};
 use insitu_protocol::{NodeIndex, Wire, WireError};
 use insitu_query::Micros;
+use insitu_query::time::Window;
 use insitu_transport::Network;
 use insitu_trust::{Inventory, Verifier};
+use log_records::LogRecords;
 use parking_lot::{Mutex, MutexGuard};
 use served_queries::ServedQueries;
 use std::sync::Arc;
@@ -82,6 +85,9 @@ pub(crate) struct Resources {
     pub served_queries: ServedQueries,
     pub clock_history: Mutex<ClockHistory>,
     clock_steps: Mutex<ClockSteps>,
+    /// `None` without a state directory.
+    pub log_records: Option<Mutex<LogRecords>>,
+    pub earlier_record_received: tokio::sync::Notify,
     pub shutdown: CancellationToken,
 }
 
@@ -142,6 +148,16 @@ impl Resources {
                     .map(ClockSteps::load)
                     .unwrap_or_default(),
             ),
+            log_records: config.state_directory.as_ref().map(|directory| {
+                let bytes = std::fs::read(directory.join(log_records::FILE_PATH));
+                let now = runtime.get_time();
+                Mutex::new(LogRecords::new(
+                    &config.node,
+                    &bytes.unwrap_or_default(),
+                    now,
+                ))
+            }),
+            earlier_record_received: Default::default(),
             shutdown: CancellationToken::new(),
             config,
             runtime,
@@ -234,6 +250,23 @@ impl Resources {
             self.services
                 .set_services(node, services.into_iter().collect());
         }
+    }
+
+    /// Gives `log_records` a new listing. It blocks like a call to the store.
+    pub fn list_recorded_files(&self) {
+        if let Some(records) = &self.log_records {
+            let files = (self.store.open_unchecked_snapshot(Arc::default()).0).list_files();
+            records.lock().set_files(&files, self.runtime.get_time());
+        }
+    }
+
+    /// See [`LogRecords::get_lost_window`]. It may block like a call to the store.
+    pub fn find_lost_window(&self) -> Option<Window> {
+        let records = self.log_records.as_ref()?;
+        if records.lock().needs_listing {
+            self.list_recorded_files();
+        }
+        records.lock().get_lost_window()
     }
 
     pub fn list_own_services(&self) -> Vec<String> {

@@ -143,6 +143,7 @@ async fn open_session(
             "the query ID differs from the signed one",
         ));
     }
+    super::log_records::wait_for_earlier_record(resources).await;
     let direct_caller = Some(caller).filter(|_| !open.is_forwarded);
     check_first_call(
         resources,

@@ -8,6 +8,7 @@ mod host;
 mod incomplete_nodes;
 mod inventory_exchange;
 mod local_call;
+mod log_records;
 mod pings;
 mod query_age;
 mod route_checks;
@@ -91,10 +92,12 @@ pub async fn run_agent_on(
         apply_limit_changes(&resources).boxed(),
         pings::join_fleet(&resources).boxed(),
         pings::save_history_periodically(&resources).boxed(),
+        log_records::update_log_records(&resources).boxed(),
         write_served_queries(&resources.served_queries, &*resources.runtime, query_file).boxed(),
     ]);
     run_with(accept_channels, duties.count()).await;
     pings::save_history(&resources).await;
+    log_records::save_log_records(&resources).await;
 }
 
 async fn apply_limit_changes(resources: &Resources) {

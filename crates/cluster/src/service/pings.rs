@@ -461,18 +461,30 @@ async fn exchange_ping<'a>(
             })
         }
     };
-    let ping = Ping {
-        gossip: exchange.build_ping(),
-    };
+    let mut gossip = exchange.build_ping();
+    let log_records = resources.log_records.as_ref();
+    gossip.log_record_update = log_records.map(|records| {
+        records
+            .lock()
+            .build_update(name, resources.runtime.get_time())
+    });
+    let ping = Ping { gossip };
     drop(resources.sample_own_clock());
     let sent_instant = Instant::now();
     let sent = resources.runtime.get_time();
     let sent_uptime = resources.uptimes.get_uptime().time;
     wire.writer.send(&ping).await?;
-    let pong: Pong = wire.reader.receive().await?;
+    let mut pong: Pong = wire.reader.receive().await?;
     let received = resources.runtime.get_time();
     if let Some(uptime) = pong.uptime {
         resources.uptimes.add_sample(name, sent_uptime, uptime);
+    }
+    if let Some((records, reply)) = log_records.zip(pong.gossip.log_record_reply.take()) {
+        let mut records = records.lock();
+        records.accept_reply(name, reply, received);
+        if records.needs_listing {
+            resources.earlier_record_received.notify_one();
+        }
     }
     resources.routes.record_answer(peer);
     resources
@@ -496,8 +508,14 @@ pub(super) async fn answer_pings(resources: &Resources, peer: &str, mut wire: Wi
     let mut exchange = Exchange::new(&resources.membership, peer);
     // A peer that has restarted is pinged back at once.
     request_ping();
-    while let Ok(ping) = wire.reader.receive::<Ping>().await {
-        let (gossip, needs_ping) = exchange.answer_ping(ping.gossip);
+    while let Ok(mut ping) = wire.reader.receive::<Ping>().await {
+        let update = ping.gossip.log_record_update.take();
+        let (mut gossip, needs_ping) = exchange.answer_ping(ping.gossip);
+        if let Some((records, update)) = resources.log_records.as_ref().zip(update) {
+            let inventory = resources.verifier.get_inventory();
+            let enrolled = inventory.find_node(peer).and_then(|node| node.enrolled);
+            gossip.log_record_reply = Some(records.lock().answer_update((peer, enrolled), update));
+        }
         if needs_ping {
             request_ping();
         }

@@ -3,7 +3,7 @@
 
 use crate::cause_routes::Server;
 use crate::causes::write_log;
-use crate::support::{FLEET_START, share_machine, start_cluster};
+use crate::support::{FLEET_START, share_machine, start_cluster, wait_for_log_record};
 use insitu_query::time::get_current_time;
 use insitu_testkit::time::{MINUTE, SECOND, format_time, parse_time};
 use insitu_testkit::{LocalCluster, ScriptedLogs, wait_until};
@@ -40,6 +40,10 @@ const RULES: [(&str, &str, &str, bool); 9] = [
 enum Loss {
     /// Logs are only rotated and compressed.
     None,
+    /// The logs remain.
+    State,
+    /// The node loses its logs and its state.
+    Rebuild,
     KilledNode,
     Hole,
     Retention,
@@ -130,6 +134,16 @@ impl Fleet {
                 fs::rename(&middle, &oldest).unwrap();
                 fs::rename(&live, &middle).unwrap();
                 fs::write(&live, "").unwrap();
+            }
+            Loss::State | Loss::Rebuild => {
+                wait_for_log_record(&self.cluster, "idle", node);
+                self.cluster.kill_agent(node).unwrap();
+                fs::remove_dir_all(self.cluster.get_node_directory(node).join("files")).unwrap();
+                if loss == Loss::Rebuild {
+                    self.cause_loss(Loss::DeletedStream, node);
+                }
+                self.cluster.restart_agent(node).unwrap();
+                self.cluster.wait_until_complete().unwrap();
             }
             Loss::KilledNode => self.cluster.kill_agent(node).unwrap(),
             Loss::Hole => fs::remove_file(middle).unwrap(),
@@ -322,6 +336,7 @@ impl Fleet {
 /// Each node has the loss in a fleet of its own.
 fn check_loss(loss: Loss) {
     let _machine = share_machine();
+    let loses_logs = !matches!(loss, Loss::None | Loss::State);
     for node in NODES {
         let mut fleet = Fleet::start();
         let expected = fleet.list_answers();
@@ -343,23 +358,30 @@ fn check_loss(loss: Loss) {
                 "{context}, {name}: {parts:?}, expected {:?}",
                 expected[&name].0
             );
-            assert!(
-                loss != Loss::None || !has_caveat,
-                "{context}, {name} has a caveat"
-            );
+            assert!(loses_logs || !has_caveat, "{context}, {name} has a caveat");
             changed_count += usize::from(!is_equal);
         }
-        assert_eq!(changed_count == 0, loss == Loss::None, "{context}");
-        fleet.check_alerts(&context, loss != Loss::None);
+        assert_eq!(changed_count > 0, loses_logs, "{context}");
+        fleet.check_alerts(&context, loses_logs);
         fleet.server.stop();
         fleet.server = Fleet::start_server(&fleet.cluster, &fleet.directory);
-        fleet.check_alerts(&format!("{context}, after a restart"), loss != Loss::None);
+        fleet.check_alerts(&format!("{context}, after a restart"), loses_logs);
     }
 }
 
 #[test]
 fn rotation_and_compression_give_no_output_a_caveat() {
     check_loss(Loss::None);
+}
+
+#[test]
+fn lost_state_alone_gives_no_output_a_caveat() {
+    check_loss(Loss::State);
+}
+
+#[test]
+fn each_output_shows_a_rebuilt_node() {
+    check_loss(Loss::Rebuild);
 }
 
 #[test]

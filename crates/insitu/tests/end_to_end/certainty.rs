@@ -2,7 +2,7 @@
 
 use crate::causes::write_log;
 use crate::partial_answers::RELAY_PLAN;
-use crate::support::{ALL_TIME, FLEET_START, share_machine, start_cluster};
+use crate::support::{ALL_TIME, FLEET_START, share_machine, start_cluster, wait_for_log_record};
 use insitu_testkit::answer::{Status, Summary};
 use insitu_testkit::time::{MINUTE, SECOND, format_time, get_current_time};
 use insitu_testkit::{Client, LocalCluster, Query, ScriptedLogs, wait_until};
@@ -271,6 +271,7 @@ fn find_uncharged_after_outage(change: impl FnOnce(&Path, &Path)) -> Summary {
         Ok(metadata.is_ok())
     })
     .unwrap();
+    wait_for_log_record(&cluster, "shop", "payment");
     cluster.kill_agent("payment").unwrap();
     change(&logs.get_log_path("payment"), &directory);
     cluster.restart_agent("payment").unwrap();
@@ -367,8 +368,7 @@ fn rotation_while_the_agent_is_down_costs_no_certainty() {
 }
 
 #[test]
-#[should_panic(expected = "the absence is certain")]
-fn known_issue_1258_node_is_rebuilt_without_its_logs() {
+fn absence_is_not_certain_after_a_node_without_an_enrolment_is_rebuilt() {
     let (_, certain_count) = count_uncharged_after_outage(|log, directory| {
         fs::remove_file(log).unwrap();
         fs::remove_dir_all(directory.join("files")).unwrap();

@@ -68,6 +68,17 @@ pub fn start_cluster(logs_directory: &Path) -> LocalCluster {
     cluster
 }
 
+/// Returns once `peer` has stored the list of the files of `node`.
+pub fn wait_for_log_record(cluster: &LocalCluster, peer: &str, node: &str) {
+    let path = (cluster.get_node_directory(peer)).join("files/log-records-v1");
+    let has_record = || {
+        let bytes = std::fs::read(&path).unwrap_or_default();
+        Ok(bytes.windows(node.len()).any(|it| it == node.as_bytes()))
+    };
+    let timeout = std::time::Duration::from_secs(120);
+    insitu_testkit::wait_until("the peer has the record", timeout, has_record).unwrap();
+}
+
 /// A running cluster and the reference for the same logs.
 pub struct Fixture {
     pub cluster: LocalCluster,

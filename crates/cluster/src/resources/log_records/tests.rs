@@ -1,0 +1,159 @@
+use super::*;
+use insitu_query::time::{HOUR, SECOND};
+use rand::prelude::*;
+
+/// A node and its peers, whose state files are all that survives a restart.
+struct Fleet {
+    nodes: Vec<LogRecords>,
+    state_files: Vec<Vec<u8>>,
+    files: Vec<SnapshotFile>,
+    now: Micros,
+}
+
+impl Fleet {
+    fn new(node_count: usize) -> Fleet {
+        let create_node = |index: usize| LogRecords::new(&index.to_string(), &[], HOUR);
+        Fleet {
+            nodes: (0..node_count).map(create_node).collect(),
+            state_files: vec![Vec::new(); node_count],
+            files: Vec::new(),
+            now: HOUR,
+        }
+    }
+
+    fn add_file(&mut self, stream_index: u32) {
+        self.now += SECOND;
+        self.files.push(SnapshotFile {
+            generation: self.now as u64,
+            path: String::new(),
+            stream_index,
+            length: Some(100),
+            is_settled: true,
+            window: Window::at(self.now),
+            has_matches: false,
+        });
+        self.files.sort_by_key(|file| file.stream_index);
+    }
+
+    /// Node 0 lists its files and pings each peer, and all save their state.
+    fn run_round(&mut self) {
+        self.now += 15 * SECOND;
+        self.nodes[0].set_files(&self.files, self.now);
+        for peer in 1..self.nodes.len() {
+            let update = self.nodes[0].build_update(&peer.to_string(), self.now);
+            let reply = self.nodes[peer].answer_update(("0", None), update);
+            self.nodes[0].accept_reply(&peer.to_string(), reply, self.now);
+        }
+        self.nodes[0].set_files(&self.files, self.now);
+        for (node, file) in self.nodes.iter_mut().zip(&mut self.state_files) {
+            if let Some((bytes, state)) = node.encode_changes() {
+                *file = bytes;
+                node.mark_saved(state);
+            }
+        }
+    }
+
+    fn restart(&mut self, node: usize, has_state: bool) {
+        self.now += SECOND;
+        if !has_state {
+            self.state_files[node].clear();
+        }
+        self.nodes[node] = LogRecords::new(&node.to_string(), &self.state_files[node], self.now);
+    }
+}
+
+#[test]
+fn the_lost_window_has_exactly_the_histories_that_lost_a_file_with_the_state() {
+    for seed in 0..300 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut fleet = Fleet::new(rng.random_range(2..8));
+        let mut lost_times = Vec::new();
+        for _ in 0..12 {
+            fleet.add_file(rng.random_range(0..3));
+            if rng.random_bool(0.3) {
+                fleet.restart(rng.random_range(1..fleet.nodes.len()), rng.random());
+            }
+            (0..3).for_each(|_| fleet.run_round());
+            let index = rng.random_range(0..fleet.files.len());
+            match rng.random_range(0..12) {
+                // The store records this deletion itself.
+                0 | 1 => drop(fleet.files.remove(index)),
+                2..5 => fleet.restart(0, true),
+                5 | 6 => fleet.restart(0, false),
+                7 => {
+                    fleet.files[index].generation += 1;
+                    fleet.restart(0, false);
+                }
+                8 => {
+                    lost_times.push(fleet.files.remove(index).window.since);
+                    fleet.restart(0, false);
+                }
+                9 => {
+                    lost_times.push(fleet.files[index].window.since);
+                    fleet.files[index].length = Some(10);
+                    fleet.restart(0, false);
+                    fleet.run_round();
+                    fleet.files[index].length = Some(200);
+                }
+                _ => {}
+            }
+            fleet.run_round();
+            let window = fleet.nodes[0].get_lost_window();
+            assert_eq!(window.is_some(), !lost_times.is_empty(), "seed {seed}");
+            let is_covered = |time: &Micros| window.is_some_and(|window| window.contains(*time));
+            assert!(lost_times.iter().all(is_covered), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_file_that_returns_is_no_loss() {
+    let mut fleet = Fleet::new(2);
+    fleet.add_file(0);
+    (0..2).for_each(|_| fleet.run_round());
+    let files = std::mem::take(&mut fleet.files);
+    fleet.restart(0, false);
+    let window = Window {
+        until: fleet.now,
+        ..files[0].window
+    };
+    fleet.run_round();
+    assert_eq!(fleet.nodes[0].get_lost_window(), Some(window));
+    fleet.files = files;
+    fleet.run_round();
+    assert_eq!(fleet.nodes[0].get_lost_window(), None);
+}
+
+#[test]
+fn a_file_with_the_same_first_time_hides_no_loss() {
+    let mut fleet = Fleet::new(2);
+    (0..2).for_each(|stream_index| fleet.add_file(stream_index));
+    fleet.files[1].window = fleet.files[0].window;
+    (0..2).for_each(|_| fleet.run_round());
+    fleet.files.pop();
+    fleet.restart(0, false);
+    (0..2).for_each(|_| fleet.run_round());
+    assert!(fleet.nodes[0].get_lost_window().is_some());
+}
+
+#[test]
+fn only_a_few_peers_keep_a_record_of_limited_size() {
+    let mut fleet = Fleet::new(20);
+    (0..2 * MAX_FILE_COUNT).for_each(|_| fleet.add_file(0));
+    (0..3).for_each(|_| fleet.run_round());
+    let records = fleet
+        .nodes
+        .iter()
+        .flat_map(|node| node.records.kept_records.values());
+    let file_counts = Vec::from_iter(records.map(|(_, record)| record.files.len()));
+    assert_eq!(file_counts, [MAX_FILE_COUNT; KEEPER_COUNT]);
+    let oldest_time = std::mem::take(&mut fleet.files)[0].window.since;
+    fleet.restart(0, false);
+    fleet.run_round();
+    assert!(
+        fleet.nodes[0]
+            .get_lost_window()
+            .unwrap()
+            .contains(oldest_time)
+    );
+}

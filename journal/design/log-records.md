@@ -1,0 +1,31 @@
+# Peers keep a node's list of files
+
+## The problem
+
+A node that has lost its logs and its state has the disk of a new node (1258, 1547, 1548). A new node must have no gap, and neither must one that has lost only its state.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Report the time from the enrolment to the new state as a gap | Every new node whose logs start after its enrolment has that time, so healthy results would be flagged. No threshold helps: a test rebuilds a node in 6 s, and a deployment takes hours. It also needs an enrolment, and fails if an old line remains. It still makes absences `possible` |
+| Peers remember only that the node had another state | A lost state with intact logs would be a gap over all time |
+| Peers remember each node's oldest log | An image's old lines, or one log on another volume, hide the loss |
+| The roster has the list | It changes every few seconds, and most fleets have no registrars |
+| Every peer keeps the list | 90 peers of 2,000 nodes, with up to 8 KB in each ping |
+
+## The decision
+
+Every 30 s a node lists its newest 256 generations, each with its length and its time. The three peers with the lowest hash among those that answer get the list with a ping if it has changed, and store it.
+Each ping has the creation time of the sender's state. A peer with the list of an earlier state returns it, and keeps it until the node has stored it.
+The files that the node lacks, or has shorter, are a `deleted` gap. A missing file may return, as with a late mount. A shorter one is final, since it grows with other lines.
+
+- A node without state serves a query only after its first pongs, or after 3 s. Otherwise an alert could be evaluated in between.
+- The first version compared only generations. A rotation into another stream gets a new one once the state is lost, which the control of 1410 showed as a false gap. A file that the list lacks now
+  stands for a missing one with the same first time, if it is at least as long. Any file with that time would not do, since two logs often start in one second.
+- A peer that is no longer chosen drops its list once that is 10 minutes older than the node's, so that it returns no files that retention has deleted long ago.
+
+## Costs and limits
+
+One listing and one small write every 30 s, and about 30 bytes for each file in three pings. Neither was measured on a fleet. The gap has no path or group, so no filter rules it out.
+A log that appears in the last 45 s is in no list. A fleet of one node has no peer, and an agent of 0.4.0 neither sends nor keeps a list.
