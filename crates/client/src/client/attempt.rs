@@ -1,6 +1,7 @@
 //! One run of a query on one coordinator.
 
 use super::ClientState;
+use super::inventory::{has_unlisted_nodes, mark_message};
 use super::received_lines::{PageLines, ReceivedLines};
 use futures::StreamExt;
 use futures::future::BoxFuture;
@@ -58,6 +59,8 @@ struct Connection {
     is_interrupt_sent: bool,
     lines: ReceivedLines,
     coverage: CoverageCodec,
+    /// The coordinator's inventory lacks some of the client's nodes.
+    has_unlisted_nodes: bool,
 }
 
 /// Connects to the client's coordinator at `coordinator_index`, and sends `hello`.
@@ -79,6 +82,7 @@ pub(super) fn start_attempt(
             let connection = Connection {
                 lines: ReceivedLines::new(client.runtime.clone()),
                 coverage: CoverageCodec::default(),
+                has_unlisted_nodes: false,
                 client,
                 wire: Wire::new(channel),
                 hello: Some(hello),
@@ -125,9 +129,12 @@ impl Connection {
         if let Some(hello) = self.hello.take() {
             self.wire.writer.send(&hello).await?;
         }
-        let Some(message) = self.receive_part().await? else {
+        let Some(mut message) = self.receive_part().await? else {
             return Ok(Some(Event::Part));
         };
+        if self.has_unlisted_nodes {
+            mark_message(&mut message);
+        }
         let inventory = self.client.inventory.as_ref();
         match message {
             ToClient::Progress(progress) => return Ok(Some(Event::Progress(progress))),
@@ -155,10 +162,12 @@ impl Connection {
                 let frame = Frame::receive(header, &mut self.wire.reader).await?;
                 self.lines.add_frame(group, frame);
             }
-            ToClient::Inventory(signed) => inventory
-                .ok_or(WireError::Malformed)?
-                .store
-                .import_inventory(&signed),
+            ToClient::Inventory(signed) => {
+                let pinned = inventory.ok_or(WireError::Malformed)?;
+                pinned.store.import_inventory(&signed);
+                self.has_unlisted_nodes = (pinned.store.parse_inventory(&signed))
+                    .is_some_and(|other| has_unlisted_nodes(&pinned.content, &other));
+            }
             ToClient::NeedInventory => {
                 let signed = inventory
                     .ok_or(WireError::Malformed)?

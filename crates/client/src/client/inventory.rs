@@ -1,9 +1,11 @@
 //! The client's inventory, and its exchange with a coordinator: whichever has the older one gets the other's.
 
 use futures::future::BoxFuture;
+use insitu_join::Verdict;
 use insitu_model::coverage::{Gap, GapReason, NodeCoverage, NodeStatus};
-use insitu_model::record::{Status, Summary};
-use insitu_trust::Inventory;
+use insitu_model::record::{Record, Status, Summary};
+use insitu_protocol::ToClient;
+use insitu_trust::{Inventory, Node};
 use std::collections::HashSet;
 use std::sync::Arc;
 
@@ -16,6 +18,11 @@ pub trait ClientInventory: Send + Sync {
 
     /// Adopts and stores a coordinator's inventory if its signature is valid and its serial number is higher.
     fn import_inventory(&self, signed_inventory: &[u8]);
+
+    /// The content of a coordinator's inventory, if its signature is valid.
+    fn parse_inventory(&self, _signed_inventory: &[u8]) -> Option<Arc<Inventory>> {
+        None
+    }
 
     /// Fetches the inventory from nodes that the client does not use as coordinators, since all of those have
     /// failed, and may have been moved or retired.
@@ -38,6 +45,38 @@ pub trait ClientInventory: Send + Sync {
     }
 }
 
+/// The nodes that a result should list. A pool's node may have left, and the registrars vouch for the list of those.
+fn list_expected_nodes(inventory: &Inventory) -> impl Iterator<Item = &Node> {
+    (inventory.list_active_nodes()).filter(|node| node.enrolment.is_none())
+}
+
+/// Whether [`add_unlisted_nodes`] will add a node to the results of a coordinator with `other`.
+pub(super) fn has_unlisted_nodes(inventory: &Inventory, other: &Inventory) -> bool {
+    list_expected_nodes(inventory).any(|node| other.find_node(&node.name).is_none())
+}
+
+/// Gives what such a coordinator sends the marks of a missing node. No match is certain, since a pattern may have an absence.
+pub(super) fn mark_message(message: &mut ToClient) {
+    match message {
+        ToClient::Records(records) => {
+            for record in records {
+                if let Record::Row(row) = record {
+                    row.is_partial = true;
+                }
+            }
+        }
+        ToClient::Timelines(page) => {
+            (page.is_whole, page.matcher.has_gaps) = (false, true);
+            page.deleted_times.clear();
+            (page.winners.iter_mut()).for_each(|winner| winner.verdict = Verdict::Possible);
+        }
+        ToClient::Summary { summary, .. } if summary.coverage.timeline_window.is_some() => {
+            (summary.count.certain, summary.count.possible) = (0, summary.count.total);
+        }
+        _ => {}
+    }
+}
+
 /// Adds the active nodes of the client's `inventory` that `summary` does not list as missing. There are such nodes
 /// only if the coordinator's inventory conflicts with the client's.
 pub(super) fn add_unlisted_nodes(summary: &mut Summary, inventory: &Inventory) {
@@ -51,11 +90,7 @@ pub(super) fn add_unlisted_nodes(summary: &mut Summary, inventory: &Inventory) {
         return;
     }
     let listed: HashSet<String> = coverage.nodes.iter().map(|it| it.node.clone()).collect();
-    for node in inventory.list_active_nodes() {
-        // A pool's node may have left since, and the registrars vouch for the coordinator's list of those.
-        if listed.contains(&node.name) || node.enrolment.is_some() {
-            continue;
-        }
+    for node in list_expected_nodes(inventory).filter(|node| !listed.contains(&node.name)) {
         let gap = Gap {
             window: coverage.window,
             reason: GapReason::Inventory,

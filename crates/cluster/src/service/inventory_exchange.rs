@@ -3,6 +3,7 @@
 use crate::resources::Resources;
 use insitu_protocol::{FromClient, InventoryVersion, ToClient, Wire, WireError};
 use insitu_transport::MAX_INVENTORY_BYTES;
+use insitu_trust::is_roster_serial;
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -17,11 +18,7 @@ pub(crate) async fn synchronize_inventory(
 ) -> Result<bool, WireError> {
     let serial = resources.verifier.get_inventory().serial;
     let mut is_interrupted = false;
-    if client_version.serial < serial {
-        let message = ToClient::Inventory(resources.verifier.export_inventory().into());
-        let send = timeout(TRANSFER_TIMEOUT, wire.writer.send(&message));
-        send.await.map_err(|_| WireError::Closed)??;
-    } else if client_version.serial > serial {
+    if client_version.serial > serial {
         wire.writer.send(&ToClient::NeedInventory).await?;
         let usual_limit = wire.reader.max_message_bytes;
         wire.reader.max_message_bytes = MAX_INVENTORY_BYTES;
@@ -38,6 +35,14 @@ pub(crate) async fn synchronize_inventory(
         let signed_inventory = signed_inventory.map_err(|_| WireError::Closed)??;
         resources.membership.import_update(signed_inventory).await;
         wire.reader.max_message_bytes = usual_limit;
+    }
+    // After a conflict, the client must know before its first record whether the result lacks nodes.
+    let version = resources.membership.get_inventory().1;
+    let is_conflict = !is_roster_serial(client_version.serial) && client_version != version;
+    if client_version.serial < serial || is_conflict {
+        let message = ToClient::Inventory(resources.verifier.export_inventory().into());
+        let send = timeout(TRANSFER_TIMEOUT, wire.writer.send(&message));
+        send.await.map_err(|_| WireError::Closed)??;
     }
     if resources.membership.is_replaced() {
         let cause = "the node has moved to another address; if this is its machine, install its new files and restart its agent";

@@ -174,6 +174,11 @@ impl ClientInventory for ClientSetup {
         }
     }
 
+    fn parse_inventory(&self, signed_inventory: &[u8]) -> Option<Arc<Inventory>> {
+        let signed = SignedInventory::parse_any(signed_inventory, &self.credential);
+        signed.ok().map(|signed| signed.inventory)
+    }
+
     fn refresh_inventory(&self) -> BoxFuture<'_, ()> {
         Box::pin(async {
             let inventory = self.get_inventory();

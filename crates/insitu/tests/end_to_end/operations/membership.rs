@@ -94,6 +94,9 @@ fn change_from_a_restored_directory_while_no_agent_runs_drops_no_node() {
     let through_a = [&SEARCH_ALL[..], &["--coordinator=a"]].concat();
     let output = installation.admin.run(&through_a).unwrap();
     assert_output(&output, 3, "missing c (inventory), d (inventory)");
+    let count = ["stats", "--since=all", "--coordinator=a", "--output=ndjson"];
+    let output = installation.admin.run(&count).unwrap();
+    assert_output(&output, 3, r#""partial":true"#);
     installation.deploy_node("c");
     assert_output(&search_all(&user), 3, "the inventory of c conflicts");
 
