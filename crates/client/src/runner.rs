@@ -13,6 +13,8 @@ use tokio_util::sync::CancellationToken;
 const BATCH_RECORD_COUNT: usize = 1_024;
 /// It also ends once its traces have this many events, which are enough to render on several threads.
 const BATCH_EVENT_COUNT: usize = 16_384;
+/// And once it has this size, which only long lines reach.
+const BATCH_BYTES: usize = 16 << 20;
 /// How long, and how often, a runner with `outage_progress` repeats a request that finds no coordinator.
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(120);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(500);
@@ -117,7 +119,7 @@ impl Runner<'_> {
                 }
                 next = response.next_record() => Some(next),
             };
-            let (mut batch, mut event_count) = (Vec::new(), 0);
+            let (mut batch, mut event_count, mut byte_count) = (Vec::new(), 0, 0);
             let end = loop {
                 match next {
                     None => break None,
@@ -137,10 +139,13 @@ impl Runner<'_> {
                             ))));
                         }
                         event_count += record.as_trace().map_or(0, |trace| trace.events.len());
+                        byte_count += record.measure_size();
                         batch.extend(map_record(record));
                     }
                 }
-                next = (batch.len() < BATCH_RECORD_COUNT && event_count < BATCH_EVENT_COUNT)
+                next = (batch.len() < BATCH_RECORD_COUNT
+                    && event_count < BATCH_EVENT_COUNT
+                    && byte_count < BATCH_BYTES)
                     .then(|| response.next_record().now_or_never())
                     .flatten();
             };

@@ -11,7 +11,7 @@ mod merge;
 mod page;
 mod table;
 
-pub use cells::{HASH_SAMPLING_INTERVAL, TemplateCell};
+pub use cells::TemplateCell;
 pub(crate) use collector::TemplateCollector;
 pub(crate) use merge::merge_template_tables;
 pub use page::{Entry, TemplatePage};

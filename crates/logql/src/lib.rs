@@ -11,7 +11,7 @@ mod selection;
 pub mod syntax;
 
 pub use parsers::extract_labels;
-pub use selection::{Entry, LineLabels, Selection, StreamLabels, WiderFilter};
+pub use selection::{Entry, EntryTooLarge, LineLabels, Selection, StreamLabels, WiderFilter};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {

@@ -8,7 +8,7 @@ mod entries;
 pub(crate) mod label_source;
 mod wider_filter;
 
-pub use entries::{Entry, LineLabels};
+pub use entries::{Entry, EntryTooLarge, LineLabels};
 pub use wider_filter::WiderFilter;
 
 use crate::parsers::{Keys, build_object_regexes, sanitize_name};

@@ -2,7 +2,7 @@
 //! becomes a gap in [`Snapshot::get_report`].
 
 use crate::aggregate::{Aggregate, AggregateSpec};
-use crate::causes::templates::Templates;
+use crate::causes::templates::{RoughTemplates, Templates};
 use crate::coverage::Gap;
 use crate::follow::{CursorSearch, Cursors};
 use crate::late_lines::LateLines;
@@ -178,9 +178,17 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
     /// Groups the matching events by the template of their message.
     fn count_templates(&self, filter: &Filter, window: Window) -> Templates;
 
+    /// Like [`Self::count_templates`], for a result that other nodes' templates may take past its limit.
+    fn count_rough_templates(&self, filter: &Filter, window: Window) -> RoughTemplates {
+        RoughTemplates {
+            templates: self.count_templates(filter, window),
+            ..RoughTemplates::default()
+        }
+    }
+
     /// Whether the index has the counts of so much of `window` that [`Self::count_templates`] takes about the time of a lookup.
-    /// It decides only how a long scan is split.
-    fn has_template_counts(&self, _filter: &Filter, _window: Window) -> bool {
+    /// It decides only how a long scan is split. With `is_rough`, it is about [`Self::count_rough_templates`].
+    fn has_template_counts(&self, _filter: &Filter, _window: Window, _is_rough: bool) -> bool {
         false
     }
 

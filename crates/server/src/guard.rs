@@ -1,6 +1,8 @@
 //! Decides which HTTP requests may run queries, and as whom.
 
+use crate::connections::Connection;
 use crate::error::ApiError;
+use crate::request_limits::RequestLimits;
 use crate::sign_in::{ID_TOKEN_HEADER, SignIn};
 use axum::Router;
 use axum::extract::{Request, State};
@@ -42,6 +44,7 @@ pub(crate) struct Access {
     pub sign_in: Option<Arc<SignIn>>,
     pub host_names: Vec<String>,
     pub scheme: &'static str,
+    pub limits: Arc<RequestLimits>,
 }
 
 impl Access {
@@ -143,8 +146,11 @@ pub(crate) async fn call_api(
         (can_sign_in.then_some([(SIGN_IN_HEADER, "required")]), error).into_response()
     })?;
     let mut api = api.with_state(caller.client.clone());
+    let user = caller.person.as_ref().map(|(user, _)| user.clone());
     request.extensions_mut().insert(caller);
-    let Ok(mut response) = api.call(request).await;
+    let activity = (request.extensions().get::<Arc<Connection>>()).map(Connection::start_activity);
+    let handler = async move { api.call(request).await.into_response() };
+    let mut response = (access.limits.run_request(user, activity, handler).await).into_response();
     // A proxy must not give one caller's result to another.
     (response.headers_mut()).insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     Ok(response)

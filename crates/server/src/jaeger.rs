@@ -6,7 +6,7 @@ mod search;
 mod v3;
 
 use crate::error::ApiError;
-use crate::results::{collect_records, describe_caveats};
+use crate::results::{collect_records, collect_selected_records, describe_caveats};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
@@ -123,7 +123,7 @@ async fn get_trace(
     }
     Ok(Json(encode_list(
         "data",
-        traces.iter().map(FoundTrace::to_json),
+        traces.into_iter().map(|trace| trace.to_json()),
     )))
 }
 
@@ -135,7 +135,7 @@ async fn search_traces(
     let traces = find_traces(&client, search).await?;
     Ok(Json(encode_list(
         "data",
-        traces.iter().map(FoundTrace::to_json),
+        traces.into_iter().map(|trace| trace.to_json()),
     )))
 }
 
@@ -212,11 +212,19 @@ async fn find_matches(
             pattern: pattern.to_owned(),
             aggregate: None,
         };
-        let (records, mut summary) =
-            run_request(client, operation, window, Some(candidate_count)).await?;
-        let matches = list_traces(records).filter(|trace| has_matching_span(trace, span_test));
-        let matches = Vec::from_iter(matches.take(limit as usize));
-        if (matches.len() as u64) < limit && summary.count.total > candidate_count {
+        let mut match_count = 0;
+        let is_match = |record: &Record| {
+            let is_match =
+                (record.as_trace()).is_some_and(|trace| has_matching_span(trace, span_test));
+            match_count += u64::from(is_match);
+            is_match && match_count <= limit
+        };
+        let request = build_request(operation, window, Some(candidate_count));
+        let (records, mut summary) = collect_selected_records(client, request, is_match).await?;
+        let matches = Vec::from_iter(list_traces(records));
+        // A match that `records` lacks has exceeded the memory, which more candidates do not change.
+        let has_all_matches = matches.len() as u64 == match_count;
+        if has_all_matches && match_count < limit && summary.count.total > candidate_count {
             if candidate_count < MAX_CANDIDATE_COUNT {
                 candidate_count = (4 * candidate_count).min(MAX_CANDIDATE_COUNT);
                 continue;
@@ -261,14 +269,17 @@ async fn run_request(
     window: Window,
     limit: Option<u64>,
 ) -> Result<(Vec<Record>, Summary), ApiError> {
+    collect_records(client, build_request(operation, window, limit)).await
+}
+
+fn build_request(operation: Operation, window: Window, limit: Option<u64>) -> Request {
     let options = Options {
         limit,
         ..Options::default()
     };
-    let request = Request {
+    Request {
         operation,
         window,
         options,
-    };
-    collect_records(client, request).await
+    }
 }

@@ -9,6 +9,7 @@ mod alerts;
 mod api;
 mod assets;
 mod commands;
+mod connections;
 mod csv;
 mod error;
 mod guard;
@@ -17,6 +18,7 @@ mod jaeger;
 mod loki;
 mod mcp;
 mod openapi;
+mod request_limits;
 mod results;
 mod rules;
 mod rules_api;
@@ -24,6 +26,7 @@ mod sign_in;
 mod tls;
 
 pub use alerts::{Alertmanager, AlertmanagerError, StateLocation};
+pub use connections::serve_public_routes;
 pub use loki::LokiConfig;
 pub use mcp::serve_mcp;
 pub use rules::RulesFile;
@@ -31,7 +34,6 @@ pub use sign_in::SignInArguments;
 
 use axum::handler::Handler;
 use axum::middleware::from_fn_with_state;
-use axum_server::accept::NoDelayAcceptor;
 use axum_server::tls_rustls::RustlsAcceptor;
 use insitu_client::Client;
 use parking_lot::Mutex;
@@ -43,6 +45,7 @@ use std::sync::Arc;
 use tokio_util::task::AbortOnDropHandle;
 
 const MIN_TOKEN_LENGTH: usize = 16;
+const MAX_CONNECTIONS: usize = 2_048;
 
 pub struct ServerConfig {
     pub listen: SocketAddr,
@@ -160,6 +163,7 @@ impl Server {
                 sign_in: sign_in.map(Arc::new),
                 host_names,
                 scheme,
+                limits: Arc::default(),
             }),
         })
     }
@@ -207,13 +211,14 @@ impl Server {
             ))
             .into_make_service();
         let server = axum_server::from_tcp(self.listener)?;
+        let acceptor = connections::LimitedAcceptor::new(MAX_CONNECTIONS);
         match self.tls {
             Some(tls) => {
-                let acceptor = RustlsAcceptor::new(tls.config.clone()).acceptor(NoDelayAcceptor);
+                let acceptor = RustlsAcceptor::new(tls.config.clone()).acceptor(acceptor);
                 let _watcher = AbortOnDropHandle::new(tokio::spawn(tls.watch_files()));
                 server.acceptor(acceptor).serve(service).await
             }
-            None => server.acceptor(NoDelayAcceptor).serve(service).await,
+            None => server.acceptor(acceptor).serve(service).await,
         }
     }
 }

@@ -17,7 +17,7 @@ use crate::query::node_snapshot::NodeSnapshot;
 use crate::query::select::selection::Projection;
 use crate::snapshot::log_file::{LogFile, hash_path};
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
-use insitu_model::causes::templates::Templates;
+use insitu_model::causes::templates::{RoughTemplates, Templates};
 use insitu_model::coverage::DeletedContent;
 use insitu_model::facts::FactSpec;
 use insitu_model::follow::{CursorSearch, Cursors};
@@ -127,11 +127,15 @@ impl Snapshot for NodeSnapshot {
     }
 
     fn count_templates(&self, filter: &Filter, window: Window) -> Templates {
-        self.collect_templates(filter, window)
+        self.collect_templates(filter, window, false).templates
     }
 
-    fn has_template_counts(&self, filter: &Filter, window: Window) -> bool {
-        self.has_template_rollups(filter, window)
+    fn count_rough_templates(&self, filter: &Filter, window: Window) -> RoughTemplates {
+        self.collect_templates(filter, window, true)
+    }
+
+    fn has_template_counts(&self, filter: &Filter, window: Window, is_rough: bool) -> bool {
+        self.has_template_rollups(filter, window, is_rough)
     }
 
     fn visit_sample(

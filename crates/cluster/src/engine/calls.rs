@@ -80,6 +80,8 @@ pub(super) struct Calls {
     pub unreached_round_count: u32,
     /// The encoded request of the last round that has linked IDs on owners, and the link set that it has made.
     pub last_link_round: Option<(Bytes, u64)>,
+    /// A pass has found that the templates of all nodes may fit an exact result.
+    pub needs_exact_templates: bool,
     /// The size of the blocks that the current pass has received, and that are not kept.
     pub unreserved_bytes: u64,
     pub usage: QueryUsage,
@@ -143,6 +145,7 @@ impl Calls {
             has_early_calls: false,
             unreached_round_count: 0,
             last_link_round: None,
+            needs_exact_templates: false,
             unreserved_bytes: 0,
             usage: QueryUsage::new(session.own_node),
         }

@@ -69,21 +69,21 @@ impl ScanState {
 }
 
 /// Whether the query is a `patterns` that the index answers. Each slice of it would read its ends from the logs.
-fn has_template_counts(leaf: &Leaf) -> bool {
+fn has_template_counts(leaf: &Leaf, allows_loss: bool) -> bool {
     matches!(
         leaf.request.options.analysis,
         Some(Analysis::Patterns { .. })
     ) && (leaf.statement.get_filter()).is_some_and(|filter| {
-        (leaf.get_snapshot()).has_template_counts(filter, leaf.request.window)
+        (leaf.get_snapshot()).has_template_counts(filter, leaf.request.window, allows_loss)
     })
 }
 
 impl IndexUse {
-    fn from_query(leaf: &Leaf) -> IndexUse {
+    fn from_query(leaf: &Leaf, operator: &impl Operator) -> IndexUse {
         match leaf.request.operation {
             Operation::Trace { .. } if leaf.statement.fields.ids.is_default() => IndexUse::Lookup,
             _ if leaf.statement.has_regex() => IndexUse::Nothing,
-            _ if has_template_counts(leaf) => IndexUse::Lookup,
+            _ if has_template_counts(leaf, operator.allows_provisional_reply()) => IndexUse::Lookup,
             _ => IndexUse::Scan,
         }
     }
@@ -97,20 +97,28 @@ impl NodeCall {
         slicing: Slicing,
         read: Read<O>,
     ) -> Result<Block, GapReason> {
+        let leaf = &self.session.leaf;
+        let is_replacement =
+            !operator.allows_provisional_reply() && leaf.has_provisional_reply.load(Relaxed);
+        let slot = match is_replacement {
+            true => &leaf.exact_first_round,
+            false => &leaf.first_round,
+        };
         let first_round = match self.mode {
             CallMode::Later => return self.read_measured(operator, read).await,
-            CallMode::First => self.session.leaf.first_round.get_or_init(|| {
+            CallMode::First => slot.get_or_init(|| {
                 let first_round = Arc::default();
-                self.start_scan(&first_round, operator.clone(), slicing, read, false);
+                self.start_scan(
+                    &first_round,
+                    operator.clone(),
+                    slicing,
+                    read,
+                    is_replacement,
+                );
                 first_round
             }),
             CallMode::Preview | CallMode::LastPreview => {
-                let first_round = self
-                    .session
-                    .leaf
-                    .first_round
-                    .get()
-                    .ok_or(GapReason::Deadline)?;
+                let first_round = slot.get().ok_or(GapReason::Deadline)?;
                 first_round
                     .is_stopped
                     .fetch_or(self.mode == CallMode::LastPreview, Relaxed);
@@ -309,7 +317,7 @@ impl<O: Operator> Scan<O> {
             Slicer::new(
                 self.slicing,
                 &extents,
-                IndexUse::from_query(leaf),
+                IndexUse::from_query(leaf, &self.operator),
                 leaf.request.window.intersect(past),
             )
         });

@@ -110,6 +110,10 @@ pub(crate) struct Leaf {
     /// The log and index bytes that updates have reported so far.
     reported_bytes: Mutex<(u64, u64)>,
     first_round: OnceLock<Arc<scan_state::FirstRound>>,
+    /// See [`Operator::allows_provisional_reply`].
+    pub has_provisional_reply: AtomicBool,
+    /// The scan that replaces such a reply.
+    exact_first_round: OnceLock<Arc<scan_state::FirstRound>>,
     /// Oldest first.
     selections: Mutex<Vec<Arc<Selection>>>,
     /// Set once the node has met an event with undecided IDs. Its selections then have their step.
@@ -177,6 +181,8 @@ impl Leaf {
             readable_paths: OnceLock::new(),
             reported_bytes: Mutex::default(),
             first_round: OnceLock::new(),
+            has_provisional_reply: AtomicBool::new(false),
+            exact_first_round: OnceLock::new(),
             selections: Mutex::default(),
             has_candidates: AtomicBool::new(false),
             links: link_state::LinkState::default(),

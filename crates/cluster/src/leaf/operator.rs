@@ -5,6 +5,7 @@ use super::{Leaf, NodeCall, TraceSet};
 use crate::fanout::{Merger, RelayKind};
 use bytes::Bytes;
 use insitu_join::links::Member;
+use insitu_memory::{MemoryPool, Purpose, Reservation};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_protocol::{Block, FeatureLevel, Frame, Task, Value, WireError, decode, encode};
@@ -77,6 +78,12 @@ pub(crate) trait Operator: Value + Clone + Send + Sync + 'static {
     /// Adds the output of other nodes to `reply`, which already has their frames. The order must not matter.
     fn merge(&self, reply: &mut Reply<Self::Output>, other: Self::Output, nodes: &[Node]);
 
+    /// Whether a node may answer a first round with less than it knows. It then sets [`Leaf::has_provisional_reply`], and the
+    /// same operator without this flag starts another scan.
+    fn allows_provisional_reply(&self) -> bool {
+        false
+    }
+
     /// Lets a relay shrink a merged `reply` before it sends it.
     fn reduce(&self, _reply: &mut Reply<Self::Output>) {}
 
@@ -112,6 +119,8 @@ pub(crate) struct ReplyMerger<O: Operator> {
     operator: O,
     inventory: Arc<Inventory>,
     pub reply: Reply<O::Output>,
+    /// See [`Merger::reserve_reply`].
+    reservation: Option<Reservation>,
 }
 
 impl<O: Operator> ReplyMerger<O> {
@@ -120,6 +129,7 @@ impl<O: Operator> ReplyMerger<O> {
             operator,
             inventory,
             reply: Reply::default(),
+            reservation: None,
         }
     }
 
@@ -141,12 +151,25 @@ impl<O: Operator> Merger for ReplyMerger<O> {
         O::IS_WORTH_HOLDING
     }
 
+    fn reserve_reply(&mut self) -> bool {
+        if !O::OUTPUT_SIZE.is_measured() {
+            return false;
+        }
+        let budget = MemoryPool::get_process_pool().get_budget(Purpose::Retained);
+        let byte_count = O::OUTPUT_SIZE.measure_output(&self.reply.output) as u64;
+        // An aggregate has its own size limit, and must fit beside this node's own kept reply.
+        (self
+            .reservation
+            .get_or_insert_with(|| budget.create_empty_reservation()))
+        .try_resize(byte_count.min(budget.get_capacity() / 2))
+    }
+
     fn reduce_reply(&mut self, relay: RelayKind) {
         self.operator.reduce_on_relay(&mut self.reply, relay);
     }
 
     fn take_reply(&mut self) -> (Bytes, Vec<Frame>) {
-        let reply = std::mem::take(&mut self.reply);
+        let (reply, _reservation) = (std::mem::take(&mut self.reply), self.reservation.take());
         (encode(&reply.output), reply.frames)
     }
 }

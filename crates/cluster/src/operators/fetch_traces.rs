@@ -5,7 +5,8 @@ use insitu_join::links::Member;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_protocol::timelines::{is_unpaired, measure_line};
-use insitu_protocol::{Block, tag_struct};
+use insitu_protocol::{Block, NodeIndex, tag_struct};
+use insitu_query::Micros;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
 use parking_lot::Mutex;
@@ -35,12 +36,31 @@ pub(crate) struct FetchedLines {
     pub extent: Option<Window>,
     /// A line's trace is a request ID without a parent.
     pub is_unpaired: bool,
+    /// Only of a sample.
+    pub demands: Vec<Demand>,
 }
 tag_struct!(FetchedLines {
     1: byte_count,
     2: is_oversized,
     3: extent,
-    4: is_unpaired
+    4: is_unpaired,
+    5: demands
+});
+
+/// Replaces the lines of a node whose share of a sample is too small for its oldest line, or for those of the match.
+#[derive(Clone, Copy)]
+pub(crate) struct Demand {
+    pub node: NodeIndex,
+    /// Of the node's oldest line.
+    pub time: Micros,
+    pub byte_count: u64,
+    pub has_required_line: bool,
+}
+tag_struct!(Demand {
+    1: node,
+    2: time,
+    3: byte_count,
+    4: has_required_line
 });
 
 impl FetchedLines {
@@ -48,10 +68,11 @@ impl FetchedLines {
         self.extent = Some(self.extent.map_or(extent, |known| known.unite(extent)));
     }
 
-    pub(super) fn merge(&mut self, other: FetchedLines) {
+    pub fn merge(&mut self, other: FetchedLines) {
         self.byte_count = self.byte_count.saturating_add(other.byte_count);
         self.is_oversized |= other.is_oversized;
         self.is_unpaired |= other.is_unpaired;
+        self.demands.extend(other.demands);
         other
             .extent
             .into_iter()

@@ -7,6 +7,8 @@ use std::sync::Arc;
 
 /// Hedges on a busy node can ask for hundreds of such scans, each with its own thread and buffers.
 const MAX_PARTITION_SCANS: u64 = 4;
+/// A query whose client does not read holds a page of results that is not reserved.
+const MAX_PAUSED_CLIENTS: u64 = 8;
 const WAITING_SCANS_PER_QUERY: usize = 4;
 
 pub(crate) struct Admission {
@@ -16,6 +18,8 @@ pub(crate) struct Admission {
     pub partition_scans: Budget,
     /// In bytes, for the frames of all queries together that [`Purpose::Frame`] has no room for.
     pub excess_frames: Budget,
+    /// One unit for each query that this node coordinates, and keeps although its client does not read.
+    paused_clients: Budget,
     memory: Arc<MemoryPool>,
 }
 
@@ -25,6 +29,7 @@ impl Admission {
             scans: Budget::create_semaphore(0, 0),
             partition_scans: Budget::create_semaphore(MAX_PARTITION_SCANS, usize::MAX),
             excess_frames: Budget::create_semaphore(0, 0),
+            paused_clients: Budget::create_semaphore(MAX_PAUSED_CLIENTS, 0),
             memory,
         };
         admission.apply_limits(limits);
@@ -40,6 +45,13 @@ impl Admission {
             limits.max_running_scans.max(1) as u64,
             limits.max_queries.saturating_mul(WAITING_SCANS_PER_QUERY),
         );
+    }
+
+    /// Returns once the query `query_id`, whose client does not read, must end. That client can resume it later.
+    pub async fn keep_paused_query(&self, query_id: u64) {
+        if let Some(_permit) = self.paused_clients.try_reserve(1) {
+            self.wait_until_blocking(query_id).await;
+        }
     }
 
     /// Returns once another query waits for memory that the query `query_id` holds.

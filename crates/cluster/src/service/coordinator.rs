@@ -144,7 +144,7 @@ pub(super) async fn serve_client(
     let wait_until_blocked = || {
         let wait_for_waiters = async {
             sleep(BLOCKED_WRITE_TIMEOUT).await;
-            resources.admission.wait_until_blocking(query_id).await;
+            resources.admission.keep_paused_query(query_id).await;
         };
         timeout(write_timeout, wait_for_waiters)
     };

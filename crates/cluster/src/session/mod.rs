@@ -169,7 +169,10 @@ impl Session {
         });
         let attachment = sessions.insert(&session);
         let attachment = attachment.map_err(|reason| {
-            Refusal::new(reason, "too many queries, or this one has already ended")
+            Refusal::new(reason, match reason {
+                GapReason::Overloaded => "overloaded: too many queries or exports are open; `insitu queries` lists them",
+                _ => "this query has already ended",
+            })
         })?;
         if Arc::ptr_eq(&attachment.session, &session) {
             // It wakes the log's thread, which can wait until the first call is under way.

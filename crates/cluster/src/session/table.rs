@@ -10,6 +10,7 @@ use crate::resources::overload::{Backlog, Overload, THROTTLE_DURATION};
 use crate::resources::used_queries::UsedQueries;
 use insitu_model::coverage::GapReason;
 use insitu_model::store::Work;
+use insitu_protocol::statement::is_administrative;
 use insitu_protocol::timeouts::{SLOW_DISK_WAIT, URGENT_PERIOD};
 use insitu_protocol::{NodeIndex, Urgency};
 use parking_lot::Mutex;
@@ -20,8 +21,10 @@ use std::time::Duration;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::Instant;
 
-/// With this many times `max_queries` sessions, the oldest query is interrupted. A node refuses twice as many.
+/// With this many times `max_queries` sessions, the user with the most has a query interrupted. A node refuses twice as many.
 const SESSION_LIMIT_FACTOR: usize = 8;
+/// One user's exports may be the session limit divided by this.
+const USER_EXPORT_DIVISOR: usize = 2;
 /// A query counts as load while it works on this node, and for this long afterwards, which bridges its other rounds.
 const ACTIVITY_TIMEOUT: Duration = Duration::from_millis(250);
 /// The same for an urgent query, whose round waits for the queues of other nodes. Its coordinator ends this early.
@@ -57,6 +60,8 @@ struct Entry {
     coordinator: NodeIndex,
     /// This node is the coordinator.
     is_coordinated: bool,
+    /// It has no limit, and so no deadline.
+    is_export: bool,
     start_time: Instant,
     attachment_count: usize,
     activity_count: usize,
@@ -266,16 +271,24 @@ impl Sessions {
             .borrow()
             .max_queries
             .saturating_mul(SESSION_LIMIT_FACTOR);
-        if table.entries.len() / 2 >= session_limit {
+        let request = session.get_request();
+        let is_exempt = is_administrative(&request.operation);
+        let is_export = request.options.limit.is_none() && !is_exempt;
+        let is_new_export =
+            is_export && session.interrupt.is_some() && session.query.resume.is_none();
+        if (table.entries.len() / 2 >= session_limit && !is_exempt)
+            || (is_new_export && !table.may_start_export(&session.user, session_limit))
+        {
             return Err(GapReason::Overloaded);
         }
-        let is_crowded = table.entries.len() >= session_limit;
+        let is_crowded = table.entries.len() >= session_limit && !is_exempt;
         let entry = Entry {
             session: Arc::downgrade(session),
             work: session.leaf.work.clone(),
             user: session.user.clone(),
             coordinator: session.start.parameters.coordinator,
             is_coordinated: session.interrupt.is_some(),
+            is_export,
             start_time: Instant::now(),
             attachment_count: 1,
             activity_count: 0,
@@ -289,20 +302,34 @@ impl Sessions {
             .store(table.entries.len() as u64, Relaxed);
         drop(table);
         if is_crowded {
-            self.interrupt_oldest_query();
+            self.interrupt_oldest_query(session);
         }
         Ok(Attachment {
             session: session.clone(),
         })
     }
 
-    /// Every node finds about the same query, and only its coordinator acts.
-    fn interrupt_oldest_query(&self) {
+    /// Interrupts the oldest query with a deadline of the user who has the most such queries, but not `newest`. Every node
+    /// finds about the same query, and only its coordinator acts.
+    fn interrupt_oldest_query(&self, newest: &Session) {
         let sessions = self.list_sessions();
-        let with_deadline = sessions
-            .iter()
-            .filter(|session| session.get_request().options.limit.is_some());
-        let oldest = with_deadline.min_by_key(|session| session.start.parameters.started);
+        let mut sessions_by_user: BTreeMap<&str, Vec<&Session>> = BTreeMap::new();
+        for session in &sessions {
+            let request = session.get_request();
+            if request.options.limit.is_some() && !is_administrative(&request.operation) {
+                sessions_by_user
+                    .entry(&session.user)
+                    .or_default()
+                    .push(session);
+            }
+        }
+        // The table may be full of exports, which must not cost a user the few queries that are their share.
+        let max_user_load = self.get_max_user_load();
+        let candidates = (sessions_by_user.into_values().max_by_key(Vec::len))
+            .filter(|sessions| sessions.len() > max_user_load);
+        let oldest = (candidates.into_iter().flatten())
+            .filter(|session| session.query.id != newest.query.id)
+            .min_by_key(|session| session.start.parameters.started);
         if let Some(interrupt) = oldest.and_then(|session| session.interrupt.as_ref()) {
             interrupt.cancel();
         }
@@ -357,6 +384,16 @@ impl Sessions {
             .values()
             .filter_map(|entry| entry.session.upgrade())
             .collect()
+    }
+}
+
+impl Table {
+    /// Nothing interrupts an export, so all users' together stay near `session_limit`, and leave room for other queries.
+    fn may_start_export(&self, user: &str, session_limit: usize) -> bool {
+        let exports = self.entries.values().filter(|entry| entry.is_export);
+        let user_count = exports.clone().filter(|entry| entry.user == user).count();
+        user_count == 0
+            || (user_count < session_limit / USER_EXPORT_DIVISOR && exports.count() < session_limit)
     }
 }
 

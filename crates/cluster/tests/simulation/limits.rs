@@ -481,3 +481,44 @@ fn cancelled_export_with_a_blocked_reader_is_not_resumed() {
         assert!(summary.reason.unwrap().ends_with("the query was cancelled"));
     });
 }
+
+#[test]
+fn paused_exports_stop_no_other_query_and_lose_no_line() {
+    simulate(async {
+        let limits = Limits {
+            max_queries: 4,
+            ..Limits::default()
+        };
+        let fleet = start_with_limits(2, 12_000, limits).await;
+        let (export, mut responses) = (build_search_request("*", None), Vec::new());
+        let list_queries = build_request(Operation::ListQueries, None);
+        // Twice the 32 sessions from which a node is crowded.
+        for index in 0..64 {
+            let client = fleet.create_client(["bob", "carol", "dave"][index % 3], [0]);
+            responses.push(client.run(export.clone()));
+            sleep(Duration::from_millis(if index < 40 { 50 } else { 300 })).await;
+            for request in [&list_queries, &build_search_request("*", Some(1))] {
+                if index % 8 == 7 {
+                    assert_eq!(
+                        fleet.run_query(0, request).await.summary.status,
+                        Status::Complete
+                    );
+                }
+            }
+        }
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(fleet.run_query(0, &list_queries).await.records.len(), 8);
+        let mut statuses = Vec::new();
+        for response in responses.into_iter().step_by(7) {
+            let answer = read_answer(response).await.unwrap();
+            if answer.summary.status != Status::Refused {
+                check_answer(&fleet, &export, &answer);
+                statuses.push(answer.summary.status);
+            }
+        }
+        assert!(
+            statuses.len() > 4 && statuses.iter().all(|&it| it == Status::Complete),
+            "{statuses:?}"
+        );
+    });
+}

@@ -13,8 +13,6 @@ pub(super) const SLOT_EXPONENTS: RangeInclusive<u8> = 8..=12;
 /// An extent has the shortest slots that hold this much log. A query reads the slots that its window cuts from the log, and
 /// the table grows with their number.
 const MIN_SLOT_BYTES: u64 = 8 << 20;
-/// One in this many templates has its hash in [`TemplateCell::sampled_hashes`].
-pub const HASH_SAMPLING_INTERVAL: u64 = 256;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TemplateCell {

@@ -1,6 +1,6 @@
 //! Collects the template tables of one build.
 
-use super::cells::{HASH_SAMPLING_INTERVAL, SLOT_EXPONENTS, TemplateCell, combine_cells, get_slot};
+use super::cells::{SLOT_EXPONENTS, TemplateCell, combine_cells, get_slot};
 use super::page::{CellEncoding, Entry};
 use super::table::{EncodedTable, TEMPLATE_MEMORY_BYTES, TemplateTable};
 use super::{CLASS_COUNT, LEVEL_CLASSES};
@@ -11,6 +11,7 @@ use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use insitu_formats::Level;
 use insitu_model::causes::masking::write_template;
+use insitu_model::causes::templates::HASH_SAMPLING_INTERVAL;
 use std::hash::BuildHasher;
 use xxhash_rust::xxh3::xxh3_64;
 

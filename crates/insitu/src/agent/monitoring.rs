@@ -21,6 +21,7 @@ use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
 
+const MAX_CONNECTIONS: usize = 64;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const OPEN_METRICS_CONTENT_TYPE: &str =
     "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -41,7 +42,8 @@ impl Monitor {
             .route("/metrics", get(get_metrics))
             .route("/health", get(get_health))
             .route("/ready", get(get_readiness));
-        axum::serve(socket, router.with_state(Arc::new(self))).await
+        let router = router.with_state(Arc::new(self));
+        insitu_server::serve_public_routes(socket.into_std()?, router, MAX_CONNECTIONS).await
     }
 
     async fn get_store_status(&self) -> Option<StoreStatus> {

@@ -110,6 +110,7 @@ fn find_state_location(arguments: &Arguments) -> Option<StateLocation> {
 
 #[tokio::main(worker_threads = 4)]
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
+    host::raise_descriptor_limit()?;
     let stop_signal = host::watch_stop_signals()?;
     let rules = arguments.rules.as_deref().map(RulesFile::load);
     let rules = rules.transpose().map_err(anyhow::Error::msg)?;

@@ -3,7 +3,7 @@
 use crate::support::{ALL_TIME, FLEET_START, share_machine, start_cluster};
 use insitu_testkit::answer::Status;
 use insitu_testkit::time::{MILLISECOND, format_time};
-use insitu_testkit::{Answer, LocalCluster, Query};
+use insitu_testkit::{Answer, LocalCluster, Query, ScriptedLogs};
 use std::collections::HashSet;
 use std::fs;
 use tempfile::TempDir;
@@ -77,6 +77,41 @@ fn context_of_many_simultaneous_matches_takes_bounded_memory() {
     assert!((answer.context_lines).is_sorted_by(|newer, older| newer.time >= older.time));
     let peak_bytes = cluster.read_peak_memory("b").unwrap();
     assert!(peak_bytes < 256 << 20, "{peak_bytes}");
+}
+
+#[test]
+fn searches_whose_deferred_context_does_not_fit_together_take_turns() {
+    const FILE_COUNT: usize = 80;
+    let _machine = share_machine();
+    let logs = ScriptedLogs::new(&["a", "b"]).unwrap();
+    for file in 0..FILE_COUNT {
+        let format_index = |index| {
+            format_line(
+                index * FILE_COUNT + file,
+                if index < 1_000 { "served" } else { "crashed" },
+            )
+        };
+        let path = logs
+            .get_log_path("a")
+            .with_file_name(format!("pod-{file:x}z.log"));
+        fs::write(path, String::from_iter((0..=1_000).map(format_index))).unwrap();
+    }
+    // The keys of three searches would fill it.
+    logs.write_settings("b", "[limits]\nquery_memory = '14 MiB'")
+        .unwrap();
+    let mut cluster = start_cluster(logs.get_directory());
+    cluster.client.wait_until_indexed().unwrap();
+    cluster.client = cluster.client.with_coordinators(&["b".into()]).unwrap();
+    std::thread::scope(|scope| {
+        for _ in 0..6 {
+            scope.spawn(|| {
+                assert_eq!(
+                    search_with_context(&cluster, 1_000).context_lines.len(),
+                    1_000 * FILE_COUNT
+                )
+            });
+        }
+    });
 }
 
 #[test]

@@ -160,3 +160,50 @@ fn row_that_may_lack_dropped_variants_is_truncated() {
     assert!(summary.reason.unwrap().contains("too many templates"));
     assert_eq!(summary.count.total, 130_000);
 }
+
+#[test]
+fn lossy_rollups_are_used_exactly_if_all_nodes_together_have_too_many_templates() {
+    const NAME_COUNT: i64 = 90_000;
+    let _machine = share_machine();
+    for has_same_names in [true, false] {
+        let logs = tempfile::tempdir().unwrap();
+        for (node, first_name) in [("a", 0), ("b", if has_same_names { 0 } else { NAME_COUNT })] {
+            let format_line = |index: i64| {
+                let get_letter = |digit| {
+                    char::from(b'k' + ((first_name + index) / 10_i64.pow(digit) % 10) as u8)
+                };
+                let name = String::from_iter((0..6).map(get_letter));
+                let time = format_time(FLEET_START + index * SECOND);
+                format!("{time} INFO user {name} logged in host={node}\n")
+            };
+            std::fs::create_dir(logs.path().join(node)).unwrap();
+            let log = String::from_iter((0..NAME_COUNT).map(format_line));
+            std::fs::write(logs.path().join(node).join("app.log"), log).unwrap();
+        }
+        let cluster = crate::support::start_cluster(logs.path());
+        cluster.client.wait_until_indexed().unwrap();
+        let output = cluster
+            .client
+            .run(&["patterns", "--since=all", "--output=ndjson"])
+            .unwrap();
+        let text = String::from_utf8(output.stdout).unwrap();
+        let records = Vec::from_iter(
+            text.lines()
+                .map(|line| serde_json::from_str::<Value>(line).unwrap()),
+        );
+        let (summary, rows) = records.split_last().unwrap();
+        let listed_count: i64 = rows.iter().map(|row| row["count"].as_i64().unwrap()).sum();
+        assert_eq!(
+            [&listed_count.into(), &summary["count"]["total"]],
+            [2 * NAME_COUNT; 2]
+        );
+        let log_bytes = summary["stats"]["log_bytes_read"].as_u64().unwrap();
+        match has_same_names {
+            true => assert_eq!(summary["status"], "complete"),
+            false => assert!(
+                summary["status"] == "truncated" && log_bytes < 1 << 20,
+                "{summary}"
+            ),
+        }
+    }
+}

@@ -132,6 +132,7 @@ pub fn generate_workloads(random: &mut StdRng) -> Vec<Workload> {
     let template_count = vary(56);
     let wide_trace_count = 2 * vary(500);
     let group_count = vary(100_000);
+    let hop_count = vary(22);
     let regexes = (0..16).map(|index| format!(r#"~"z{index}\w{{{}}}""#, vary(52)));
     let regex_filter = Vec::from_iter(regexes).join(" or ");
     vec![
@@ -147,6 +148,21 @@ pub fn generate_workloads(random: &mut StdRng) -> Vec<Workload> {
             queries: vec![
                 TestQuery::new(&["patterns", "served"], 3, template_count),
                 TestQuery::new(&["search", "served"], 3, template_count),
+            ],
+        },
+        Workload {
+            name: "nodes",
+            shape: LogShape {
+                node_count: hop_count,
+                event_count: hop_count,
+                events_per_trace: hop_count,
+                payload_bytes: vary(11_000_000),
+                ..LogShape::USUAL
+            },
+            queries: vec![
+                TestQuery::new(&["trace", &format_trace_id(0)], 2, 1).allow_truncation(),
+                TestQuery::new(&["traces", &format!("{{served}} times {hop_count}")], 2, 1)
+                    .allow_truncation(),
             ],
         },
         Workload {

@@ -10,9 +10,34 @@ use std::collections::BTreeMap;
 
 pub type LineLabels<'a> = BTreeMap<Cow<'a, str>, Cow<'a, str>>;
 
+/// After each stage, the text and the labels may each have this many times the line's size, and [`EXTRA_ENTRY_BYTES`].
+const MAX_ENTRY_GROWTH: usize = 32;
+const EXTRA_ENTRY_BYTES: usize = 4 << 10;
+
+/// A pipeline makes a line far larger than it is in its log.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the stages of the query grow a line of {0} bytes to over {MAX_ENTRY_GROWTH} times its size"
+)]
+pub struct EntryTooLarge(usize);
+
 pub struct Entry<'a> {
     pub labels: LineLabels<'a>,
     pub text: Cow<'a, str>,
+}
+
+impl Entry<'_> {
+    /// In bytes, of the text and the labels.
+    pub fn measure_size(&self) -> usize {
+        self.text.len() + measure_labels(&self.labels)
+    }
+}
+
+fn measure_labels(labels: &LineLabels<'_>) -> usize {
+    labels
+        .iter()
+        .map(|(name, value)| name.len() + value.len())
+        .sum()
 }
 
 impl Selection {
@@ -23,7 +48,7 @@ impl Selection {
         labels.filter(|label| !is_in_line(label)).cloned().collect()
     }
 
-    pub fn build_entry<'a>(&'a self, line: &'a Line) -> Entry<'a> {
+    pub fn build_entry<'a>(&'a self, line: &'a Line) -> Result<Entry<'a>, EntryTooLarge> {
         let content = &line.content;
         let bytes = content.get_text();
         let bytes = bytes.strip_suffix(b"\r").unwrap_or(bytes);
@@ -46,6 +71,11 @@ impl Selection {
         for (name, value) in own_labels.into_iter().chain(columns) {
             labels.extend(value.map(|value| (name.into(), value.into())));
         }
+        let max_bytes = MAX_ENTRY_GROWTH * line.measure_size() + EXTRA_ENTRY_BYTES;
+        let check_size = |byte_count: usize| match byte_count <= max_bytes {
+            true => Ok(()),
+            false => Err(EntryTooLarge(bytes.len())),
+        };
         for stage in &self.stages {
             match stage {
                 Stage::Parser(parser) => {
@@ -57,6 +87,7 @@ impl Selection {
                     for (name, value) in parsed.unwrap_or_else(failure) {
                         labels.entry(self.name_parsed_label(name)).or_insert(value);
                     }
+                    check_size(measure_labels(&labels))?;
                 }
                 Stage::LineFormat(parts) => {
                     let pieces = parts.iter().map(|part| match part {
@@ -66,6 +97,7 @@ impl Selection {
                         }
                         TemplatePart::Line => &text,
                     });
+                    check_size(pieces.clone().map(str::len).sum())?;
                     text = Cow::Owned(pieces.collect());
                 }
                 Stage::Drop(names) => {
@@ -77,6 +109,6 @@ impl Selection {
             }
         }
         labels.retain(|_, value| !value.is_empty());
-        Entry { labels, text }
+        Ok(Entry { labels, text })
     }
 }

@@ -9,9 +9,14 @@ use foldhash::HashMap;
 use insitu_query::time::Window;
 use insitu_query::{Level, Micros};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// The limit on the templates of one node or subtree, which take about 50 MB.
 pub const MAX_TEMPLATES: usize = 100_000;
+/// The index keeps the hash of one in this many templates.
+pub const HASH_SAMPLING_INTERVAL: u64 = 256;
+/// With more sampled hashes, there are over [`MAX_TEMPLATES`]: the margin is six standard deviations.
+pub const MAX_EXACT_HASH_COUNT: usize = MAX_TEMPLATES * 13 / 10 / HASH_SAMPLING_INTERVAL as usize;
 /// A template lists the first of its services in alphabetical order.
 const MAX_SERVICES: usize = 16;
 const MAX_SERVICE_BYTES: usize = 128;
@@ -167,9 +172,9 @@ impl Templates {
                 None => drop(added.insert(template, stats)),
             }
         }
-        // Merging variants loses no event, so it precedes an eviction. The survivors of an earlier one have been merged.
+        // Merging variants loses no event, so it precedes an eviction. After one, all entries have been merged.
         let is_full = self.entries.len() + added.len() > MAX_TEMPLATES;
-        if is_full && has_evicted {
+        if has_evicted {
             added = merge_variants(added);
         }
         (added.into_iter())
@@ -214,6 +219,16 @@ impl Templates {
         });
         ranked
     }
+}
+
+/// Templates that may lack rare ones which the logs have, and what decides whether a scan of all nodes would lose them too.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct RoughTemplates {
+    pub templates: Templates,
+    /// The hashes of one in [`HASH_SAMPLING_INTERVAL`] templates, as far as the index has them.
+    pub sampled_hashes: BTreeSet<u32>,
+    /// [`crate::store::Snapshot::count_templates`] would read the logs for more.
+    pub is_provisional: bool,
 }
 
 /// One row of `insitu patterns`.

@@ -3,10 +3,11 @@
 use super::call::DEFAULT_OPTIONS;
 use super::parameters::convert_to_nanos;
 use super::{Call, LokiError, LokiResult};
+use crate::request_limits::reserve_result_memory;
 use axum::extract::Path;
 use insitu_logql::syntax::{Format, LogQuery, Parser, parse_log_query};
 use insitu_logql::{LineLabels, Selection, extract_labels};
-use insitu_model::record::{Line, Record};
+use insitu_model::record::Record;
 use insitu_model::request::{Operation, Options, Request};
 use insitu_query::Micros;
 use insitu_query::duration::parse_nanoseconds;
@@ -35,24 +36,25 @@ impl Serialize for EntryTime {
     }
 }
 
-/// Groups `lines` by their labels. Streams are in the order of their first lines.
-pub(super) fn build_streams<'a>(
+/// Groups the lines of `records` by their labels. Streams are in the order of their first lines. The error names the limit that the
+/// stages have exceeded.
+pub(super) async fn build_streams<'a>(
     selection: &'a Selection,
-    lines: impl Iterator<Item = &'a Line>,
-) -> Vec<Stream<'a>> {
-    let line_count = lines.size_hint().1.unwrap_or(0);
-    let mut groups = foldhash::HashMap::with_capacity_and_hasher(line_count, Default::default());
-    for (index, line) in lines.enumerate() {
-        let entry = selection.build_entry(line);
+    records: &'a [Record],
+) -> Result<Vec<Stream<'a>>, String> {
+    let mut groups = foldhash::HashMap::with_capacity_and_hasher(records.len(), Default::default());
+    for (index, line) in records.iter().filter_map(Record::as_line).enumerate() {
+        let entry = (selection.build_entry(line)).map_err(|error| error.to_string())?;
+        reserve_result_memory(entry.measure_size().saturating_sub(line.measure_size())).await?;
         let (_, values) = groups.entry(entry.labels).or_insert((index, Vec::new()));
         values.push((EntryTime(line.key.time), entry.text));
     }
     let mut groups = Vec::from_iter(groups);
     groups.sort_unstable_by_key(|(_, (index, _))| *index);
     let streams = groups.into_iter();
-    streams
+    Ok(streams
         .map(|(stream, (_, values))| Stream { stream, values })
-        .collect()
+        .collect())
 }
 
 /// The search for the newest `limit` lines of `selection`.
@@ -115,7 +117,7 @@ pub(super) async fn search_lines(call: Call, query: &LogQuery) -> LokiResult {
     let mut request = build_search(&selection, parameters.parse_window(HOUR)?, limit)?;
     request.options.is_reversed = parameters.parse_is_forward()?;
     let records = find_lines(&call, &selection, request).await?;
-    let streams = build_streams(&selection, records.iter().filter_map(Record::as_line));
+    let streams = (build_streams(&selection, &records).await).map_err(LokiError::bad_request)?;
     call.respond_with_result("streams", streams)
 }
 

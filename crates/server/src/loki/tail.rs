@@ -3,6 +3,7 @@
 use super::call::list_warnings;
 use super::lines::{DEFAULT_LINE_COUNT, EntryTime, Stream, build_search, build_streams};
 use super::{Call, LokiError, LokiResult};
+use crate::request_limits::extend_request;
 use axum::extract::ws::rejection::WebSocketUpgradeRejection;
 use axum::extract::ws::{CloseFrame, Message, WebSocket, WebSocketUpgrade, close_code};
 use insitu_client::{CancellationToken, Client, Extension, Query, run_query};
@@ -45,7 +46,9 @@ pub(super) async fn start_tail(
     let upgrade = upgrade
         .max_message_size(MAX_RECEIVED_BYTES)
         .max_frame_size(MAX_RECEIVED_BYTES);
+    let request = extend_request();
     Ok(upgrade.on_upgrade(async move |socket| {
+        let _request = request;
         // An error means that the client has gone, which ends the query.
         send_lines(socket, &call.client, &query, &selection)
             .await
@@ -79,7 +82,14 @@ async fn send_lines(
                     continue;
                 }
             };
-            let mut streams = build_streams(selection, batch.iter().filter_map(Record::as_line));
+            let mut streams = match build_streams(selection, &batch).await {
+                Ok(streams) => streams,
+                Err(reason) => {
+                    receiver.close();
+                    interrupt.cancel();
+                    return Ok(reason);
+                }
+            };
             streams.extend(warnings.build_stream(&batch));
             if !streams.is_empty() {
                 let text =

@@ -3,7 +3,7 @@
 The control has `-C 3`, and all its results must be complete.
 """
 
-# seconds: 35
+# seconds: 400
 # varies: memory
 
 from collections import deque

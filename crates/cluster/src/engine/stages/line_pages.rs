@@ -9,11 +9,13 @@ use crate::engine::pass::Pass;
 use crate::operators::find_lines::CompactKey;
 use crate::operators::read_lines::{COPIES_PER_LINE, LineKeys, Lines, MAX_PAGE_BYTES, ReadLines};
 use insitu_memory::{Purpose, Reservation};
-use insitu_model::coverage::GapReason;
+use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::{Line, LineKey, Record};
 use insitu_model::request::Operation;
 use insitu_protocol::NodeIndex;
+use insitu_protocol::runtime::run_with;
 use std::collections::BTreeMap;
+use tokio::time::sleep_until;
 
 const EVENTS_PER_PAGE: usize = 8_192;
 /// The memory for the context of one page, which its keys share equally.
@@ -49,9 +51,7 @@ impl<'a> LinePager<'a> {
                 max_stored_bytes,
                 reservation,
             ),
-            key_reservation: budget
-                .create_empty_reservation()
-                .assign_holder(pass.session.query.id),
+            key_reservation: budget.create_empty_reservation(),
             replay_cursor: None,
         }
     }
@@ -71,7 +71,8 @@ impl<'a> LinePager<'a> {
             let page = self.choose_page(pass, keys);
             let text_bytes = u64::from(page[0].text_bytes);
             let mut reservation = None;
-            if text_bytes > MAX_PAGE_BYTES {
+            // A holder of the keys' memory must not wait for more of that purpose.
+            if text_bytes > MAX_PAGE_BYTES && self.key_reservation.get_amount() == 0 {
                 match pass.reserve_memory(text_bytes * COPIES_PER_LINE).await {
                     Ok(reserved) => reservation = Some(reserved),
                     Err(reason) => {
@@ -81,14 +82,12 @@ impl<'a> LinePager<'a> {
                 }
             }
             keys = &keys[self.emit_page(pass, page, &keys[page.len()..]).await..];
-            if reservation.is_some() {
+            if text_bytes > MAX_PAGE_BYTES {
                 pass.context.flush().await;
             }
-            let key_bytes = self.merger.measure_keys();
-            if !(self.key_reservation)
-                .try_resize_borrowing(key_bytes.saturating_sub(UNRESERVED_KEY_BYTES))
-            {
-                pass.truncate_for(GapReason::Budget);
+            drop(reservation);
+            if let Err(reason) = self.reserve_keys(pass).await {
+                pass.truncate_for(reason);
                 return false;
             }
             if !keys.is_empty() && self.get_remaining_count(pass) > 0 && !pass.may_start_page() {
@@ -96,6 +95,38 @@ impl<'a> LinePager<'a> {
             }
         }
         true
+    }
+
+    /// Reserves the keys of the deferred lines. The first time, it waits for as much as all matches would need at the rate
+    /// so far, since queries that grew side by side would all run out.
+    async fn reserve_keys(&mut self, pass: &mut Pass<'_>) -> Result<(), GapReason> {
+        let key_bytes = self
+            .merger
+            .measure_keys()
+            .saturating_sub(UNRESERVED_KEY_BYTES);
+        if key_bytes > 0 && self.key_reservation.get_amount() == 0 {
+            let match_count =
+                (pass.summary.count.total).min(pass.request.options.limit.unwrap_or(u64::MAX));
+            let bytes_per_match = self.merger.measure_keys() / pass.summary.returned_count.max(1);
+            let max_bytes = self.key_reservation.get_budget().get_capacity() / 2;
+            let reserve =
+                pass.reserve_memory(bytes_per_match.saturating_mul(match_count).min(max_bytes));
+            let context = pass.context;
+            // The client interrupts an export without progress.
+            let report_progress = async {
+                loop {
+                    let own_node = std::iter::once(context.session.own_node);
+                    sleep_until(context.report_progress(Round::Fetch, 1, own_node)).await;
+                }
+            };
+            self.key_reservation = run_with(reserve, report_progress).await?;
+        }
+        let amount = key_bytes.max(self.key_reservation.get_amount());
+        (self
+            .key_reservation
+            .try_resize_borrowing(amount)
+            .then_some(()))
+        .ok_or(GapReason::Budget)
     }
 
     /// Emits the context that is older than the last match.

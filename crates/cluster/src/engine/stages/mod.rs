@@ -24,6 +24,7 @@ mod template_examples;
 mod templates;
 mod timelines;
 mod top_groups;
+mod trace_sample;
 mod traces;
 mod tuple_budget;
 

@@ -11,6 +11,8 @@ use insitu_query::Micros;
 use insitu_query::time::Window;
 
 const ROWS_PER_PAGE: usize = 500;
+/// With at most one pending node in this many, the templates so far decide whether an exact result is possible.
+const NODES_PER_PENDING_NODE: usize = 10;
 /// After an eviction, a template is listed as new if it has this many times more events than it can have lost.
 const MIN_ERROR_RATIO: u64 = 10;
 
@@ -19,7 +21,21 @@ pub(super) async fn list_templates(
     new_since: Option<Micros>,
     includes_possible: bool,
 ) {
-    let output = pass.scan(CountTemplates).await.output;
+    let is_rough = !pass.calls.needs_exact_templates && pass.context.plan.scopes.len() > 1;
+    let output = pass.scan(CountTemplates { is_rough }).await.output;
+    let (pending_nodes, live_nodes) = (
+        pass.manifest.list_pending_nodes(),
+        pass.manifest.list_live_nodes(),
+    );
+    if is_rough
+        && output.is_needlessly_rough()
+        && pending_nodes.len() * NODES_PER_PENDING_NODE <= live_nodes.len()
+        && !pass.context.is_due()
+    {
+        pass.calls.needs_exact_templates = true;
+        // The executor then repeats the pass.
+        pass.aggregate_memory.mark_exhausted();
+    }
     if pass.aggregate_memory.is_exhausted() {
         return;
     }

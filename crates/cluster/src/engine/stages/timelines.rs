@@ -4,6 +4,7 @@ use super::incremental_fetch::IncrementalFetch;
 use super::joins::build_matcher;
 use super::members::{Members, find_members, find_traces_of_id};
 use super::resumption::{has_unordered_ties, skip_preceding_matches};
+use super::trace_sample::{MAX_TRACE_BYTES, gather_sample};
 use crate::engine::pass::Pass;
 use crate::leaf::{MemberList, Operator, Reply, TraceSet};
 use crate::operators::fetch_step_events::FetchStepEvents;
@@ -28,8 +29,6 @@ pub(super) const FIRST_PAGE_TRACES: usize = 128;
 const MAX_PAGE_FINGERPRINTS: usize = 1 << 20;
 pub(super) const MAX_PAGE_TRACES: usize = 512;
 pub(super) const PAGE_BYTES: u64 = 24 << 20;
-/// A page of one trace may be this large, which holds the default of 100,000 usual events.
-const MAX_TRACE_BYTES: u64 = 80 << 20;
 /// More traces with one match time are ordered by fingerprint instead of ID.
 pub(super) const MAX_TIED_TRACES: usize = 20_000;
 
@@ -417,8 +416,10 @@ impl Fetch<'_, '_> {
                 .iter()
                 .map(|event| (event.node, event.stream, event.position))
                 .collect(),
+            byte_limits: None,
         };
-        let reply = self.gather(operator, &[winner]).await;
+        let trace = (winner.fingerprint, size.byte_count);
+        let reply = gather_sample(self.pass, operator, &self.members, trace).await;
         self.forward_lines(&[winner], reply, Some(sample)).await;
     }
 

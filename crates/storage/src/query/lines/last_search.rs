@@ -1,6 +1,7 @@
 //! Where the events of a search are, for the call that reads their lines.
 
 use insitu_index::events::Locator;
+use insitu_memory::Reservation;
 use insitu_model::record::EventId;
 use insitu_query::Micros;
 use insitu_query::filter::Filter;
@@ -30,6 +31,8 @@ pub struct LastSearch {
     pub filter: Filter,
     /// By ID.
     pub events: Vec<FoundEvent>,
+    /// For `events`, if they are many.
+    pub _reservation: Option<Reservation>,
 }
 
 impl LastSearch {

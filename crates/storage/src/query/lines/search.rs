@@ -4,12 +4,14 @@ use crate::query::lines::last_search::{FoundEvent, LastSearch};
 use crate::query::node_snapshot::NodeSnapshot;
 use crate::query::select::selection::{Projection, Selection};
 use crate::query::sinks::NewestSink;
+use insitu_memory::{MemoryPool, Purpose};
 use insitu_model::record::LineKey;
 use insitu_model::store::{FoundLines, LineSearch};
 use std::sync::Arc;
 
 /// About 1 MB. The lines of a longer page are dense enough to share the cost of decoding their blocks.
 const MAX_STORED_EVENTS: usize = 20_000;
+const MAX_UNRESERVED_EVENTS: usize = 1_000;
 
 impl NodeSnapshot {
     pub fn search_lines(&self, search: &LineSearch<'_>) -> FoundLines {
@@ -42,11 +44,19 @@ impl NodeSnapshot {
             .map(|event| event.locator.estimate_length() as u32)
             .collect();
         events.truncate(MAX_STORED_EVENTS);
+        let budget = MemoryPool::get_process_pool().get_budget(Purpose::Retained);
+        let reservation = (events.len() > MAX_UNRESERVED_EVENTS)
+            .then(|| budget.try_reserve_spare(size_of_val(&*events) as u64))
+            .flatten();
+        if reservation.is_none() {
+            events.truncate(MAX_UNRESERVED_EVENTS);
+        }
         events.shrink_to_fit();
         events.sort_unstable_by_key(FoundEvent::get_id);
         *self.last_search.lock() = Some(Arc::new(LastSearch {
             filter: search.filter.clone(),
             events,
+            _reservation: reservation,
         }));
         FoundLines { count, keys, sizes }
     }

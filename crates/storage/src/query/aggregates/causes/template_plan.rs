@@ -5,20 +5,18 @@ use crate::query::node_snapshot::NodeSnapshot;
 use crate::snapshot::log_file::LogFile;
 use foldhash::HashSet;
 use insitu_index::codec::Result;
-use insitu_index::template_rollup::{
-    HASH_SAMPLING_INTERVAL, LEVEL_CLASSES, TemplateCell, TemplateDirectory,
-};
+use insitu_index::template_rollup::{LEVEL_CLASSES, TemplateCell, TemplateDirectory};
 use insitu_index::{ExtentRef, SegmentUse};
 use insitu_model::causes::histogram::find_window_exponent;
-use insitu_model::causes::templates::MAX_TEMPLATES;
+use insitu_model::causes::templates::MAX_EXACT_HASH_COUNT;
 use insitu_query::Micros;
 use insitu_query::filter::{Filter, Target};
 use insitu_query::names::is_within_name;
 use insitu_query::time::{SECOND, Window};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-/// With more sampled hashes, the matches have over [`MAX_TEMPLATES`]: the margin is six standard deviations.
-const MAX_EXACT_HASH_COUNT: usize = MAX_TEMPLATES * 13 / 10 / HASH_SAMPLING_INTERVAL as usize;
+/// A node with fewer sampled hashes, about 8,000 templates, is exact without knowing of the others.
+const MIN_PROVISIONAL_HASH_COUNT: usize = MAX_EXACT_HASH_COUNT / 16;
 /// A lossy result's buckets may be 2 to this power times as long as those of a scan, and up to 512 s, so that an hour can
 /// use its slots.
 const MAX_COARSENING: u8 = 2;
@@ -58,8 +56,12 @@ struct CandidateSegment<'a> {
 pub struct TemplatePlan<'a> {
     /// Those with a cell to count.
     pub tables: Vec<PlannedTable<'a>>,
-    /// A scan would find over [`MAX_TEMPLATES`] and lose some too, so lossy tables take part.
+    /// A scan would find too many templates and lose some too, so lossy tables take part.
     pub is_lossy: bool,
+    /// That is so only if other nodes add enough templates.
+    pub is_provisional: bool,
+    /// At most one more than [`MAX_EXACT_HASH_COUNT`].
+    pub sampled_hashes: BTreeSet<u32>,
     /// Each cell to count lies in one histogram bucket of this exponent.
     pub exponent: u8,
     /// The segments whose matches are all in `tables` or in `remaining_parts`.
@@ -205,7 +207,12 @@ impl CandidateExtent<'_> {
 }
 
 impl<'a> TemplatePlan<'a> {
-    pub fn create(snapshot: &'a NodeSnapshot, filter: &Filter, window: Window) -> TemplatePlan<'a> {
+    pub fn create(
+        snapshot: &'a NodeSnapshot,
+        filter: &Filter,
+        window: Window,
+        is_rough: bool,
+    ) -> TemplatePlan<'a> {
         let segments = snapshot.segments.iter();
         let segments = Vec::from_iter(segments.filter(|used| used.window.overlaps(window)));
         let cost = segments.len() as u64 * READ_COST_PER_DIRECTORY;
@@ -222,9 +229,15 @@ impl<'a> TemplatePlan<'a> {
                 .flat_map(CandidateSegment::list_whole_cells)
         };
         let hashes = list_cells().flat_map(|cell| &cell.sampled_hashes);
-        let hash_count = HashSet::from_iter(hashes.copied()).len();
+        let hashes = HashSet::from_iter(hashes.copied());
+        let mut tables = candidates.iter().flat_map(|candidate| &candidate.tables);
+        let is_provisional = is_rough
+            && (MIN_PROVISIONAL_HASH_COUNT..=MAX_EXACT_HASH_COUNT).contains(&hashes.len())
+            && tables.any(|table| table.directory.is_lossy);
         let mut plan = TemplatePlan {
-            is_lossy: hash_count > MAX_EXACT_HASH_COUNT,
+            is_lossy: is_provisional || hashes.len() > MAX_EXACT_HASH_COUNT,
+            is_provisional,
+            sampled_hashes: hashes.into_iter().take(MAX_EXACT_HASH_COUNT + 1).collect(),
             ..TemplatePlan::default()
         };
         // The result's buckets are at least as long as those that cover these matches.
@@ -245,6 +258,13 @@ impl<'a> TemplatePlan<'a> {
         plan.remaining_bytes += other_extents
             .map(|it| estimate_bytes(&it.1, window))
             .sum::<u64>();
+        let extents = segments.iter().flat_map(|used| &used.extents);
+        // An exact count that follows would read the rest again.
+        if is_provisional
+            && 2 * plan.remaining_bytes > extents.map(|it| estimate_bytes(&it.1, window)).sum()
+        {
+            return TemplatePlan::create(snapshot, filter, window, false);
+        }
         plan
     }
 

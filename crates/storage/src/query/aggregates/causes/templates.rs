@@ -16,7 +16,7 @@ use insitu_memory::{AggregateSize, LargeAggregatePermit};
 use insitu_model::causes::masking::{
     write_message_template, write_template, write_template_of_masked,
 };
-use insitu_model::causes::templates::{TemplateStats, Templates};
+use insitu_model::causes::templates::{RoughTemplates, TemplateStats, Templates};
 use insitu_model::record::EventId;
 use insitu_query::filter::{Filter, Target};
 use insitu_query::time::Window;
@@ -83,15 +83,23 @@ fn reserve_memory(permit: &LargeAggregatePermit, template_count: usize) -> bool 
 }
 
 impl NodeSnapshot {
-    pub fn has_template_rollups(&self, filter: &Filter, window: Window) -> bool {
-        let plan = TemplatePlan::create(self, filter, window.exclude_far_future(self.time));
+    pub fn has_template_rollups(&self, filter: &Filter, window: Window, is_rough: bool) -> bool {
+        let plan =
+            TemplatePlan::create(self, filter, window.exclude_far_future(self.time), is_rough);
         !plan.tables.is_empty() && plan.remaining_bytes <= MAX_UNSLICED_BYTES
     }
 
-    pub fn collect_templates(&self, filter: &Filter, window: Window) -> Templates {
+    pub fn collect_templates(
+        &self,
+        filter: &Filter,
+        window: Window,
+        is_rough: bool,
+    ) -> RoughTemplates {
         self.retry_on_damage(|| {
             let permit = LargeAggregatePermit::default();
-            permit.run_with_retry(&self.work, || self.read_templates(filter, window, &permit))
+            permit.run_with_retry(&self.work, || {
+                self.read_templates(filter, window, is_rough, &permit)
+            })
         })
     }
 
@@ -99,15 +107,17 @@ impl NodeSnapshot {
         &self,
         filter: &Filter,
         window: Window,
+        is_rough: bool,
         permit: &LargeAggregatePermit,
-    ) -> Templates {
+    ) -> RoughTemplates {
         let mut log_starts: HashMap<u32, Micros> = HashMap::default();
         for file in &self.files {
             let since = file.get_known_window(&self.shared.scan_cache).since;
             let start = log_starts.entry(file.stream_index).or_insert(since);
             *start = since.min(*start);
         }
-        let plan = TemplatePlan::create(self, filter, window.exclude_far_future(self.time));
+        let plan =
+            TemplatePlan::create(self, filter, window.exclude_far_future(self.time), is_rough);
         let rollup_templates = RollupCounter::new(&plan, &log_starts)
             .count_templates(self, |count| reserve_memory(permit, count));
         let counter = TemplateCounter {
@@ -145,7 +155,11 @@ impl NodeSnapshot {
             counts.flush_rows();
             total.merge(counts.templates);
         }
-        total
+        RoughTemplates {
+            templates: total,
+            sampled_hashes: plan.sampled_hashes,
+            is_provisional: plan.is_provisional,
+        }
     }
 }
 
