@@ -66,5 +66,24 @@ a timeline it only knows that an event below `warn` and an error of another serv
 
 A tighter version of that rule failed under load, since an early revision's outline round had left slow nodes out. An error that the fetch round may lack is therefore optional too.
 
-**What stays assumed.** `timeout`, `retrying`, `charged`, then an error elsewhere: either the failed call was retried with success, which is ordinary, or another call of the same trace was, and the failed one ended the request.
-The lines are equal, so a flag for the second would flag every recovery. No setting decides it.
+## Candidates
+
+**Problem.** The fitted clocks and the nesting by time chose among close errors without a mark. On HotROD, 12 of 24 failures of `customer` blamed `frontend`.
+
+| Option | Result |
+| --- | --- |
+| Only clocks and logged parents decide | Rejected on paper: real-stack's callees name a client span without events, so 351 of its 1,091 first errors would be undecided |
+| Nesting by time decides too | A caller's single last line on a slow clock lies within its callee, with the bytes of an ordinary call |
+| Also a proven root: by its ID, as the only span without a parent, or by certain times | Built |
+
+The generated test refuted three versions. A recovery dropped the last error of a caller that a rounded timestamp had put before the retry's success. Two recoveries
+together dropped the only real failure. And a root by time, which had only to begin first, was the callee of a root that logs one line.
+
+| Logs, without clock measurements | Traces with errors | Decided before | Decided after | Changed |
+| --- | --- | --- | --- | --- |
+| real-stack | 1,091 | 1,091 | 1,091 | 0 |
+| train-ticket | 56 | 56 | 56 | 0 |
+| HotROD, with an unknown customer and a killed `route` | 68 | 68, of which 12 wrong | 68 | Those 12 |
+
+**What stays assumed.** `timeout`, `retrying`, `charged` in one span, then an error elsewhere: either the failed call was retried with success, which is ordinary, or another call of that span was,
+which logs nothing. The lines are equal, so a flag for the second would flag every recovery. No setting decides it.

@@ -3,10 +3,11 @@
 //! Clocks differ between nodes, so logged times are only a start. All steps work on an `outline`, whose events have no text.
 //! `spans` groups the lines by span, `clocks`
 //! corrects each node's times, `nesting` finds the parents that the logs do not name, `merge` orders the lines, and
-//! `first_error` finds where a failure began, among the errors that `recovery` leaves.
+//! `first_error` finds where a failure began, among the errors that `recovery` leaves and that `error_order` puts after no other.
 
 mod ambiguous_duration;
 mod clocks;
+mod error_order;
 mod event;
 mod evidence;
 mod first_error;
@@ -22,7 +23,7 @@ mod undecided;
 
 pub use ambiguous_duration::find_duration_readings;
 pub use clocks::NodeClock;
-pub use event::{EventTexts, OutlineEvent, SpanKey, hash_service};
+pub use event::{EventTexts, OutlineEvent, SpanKey, has_root_span_id, hash_service};
 pub use evidence::RecoveryEvidence;
 pub use logged_duration::{LoggedDuration, find_logged_duration};
 pub use named_spans::{list_named_spans, list_traceparents};

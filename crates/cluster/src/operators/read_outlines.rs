@@ -8,7 +8,9 @@ use insitu_model::aggregate::pack_elements;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::{ContentFields, Line};
 use insitu_model::request::Operation;
-use insitu_model::timeline::{RecoveryEvidence, list_traceparents, shows_progress};
+use insitu_model::timeline::{
+    RecoveryEvidence, has_root_span_id, list_traceparents, shows_progress,
+};
 use insitu_protocol::{Block, NodeIndex, tag_struct};
 use insitu_query::Level;
 use insitu_query::time::Window;
@@ -92,13 +94,15 @@ fn limit_events(events: &mut Vec<OutlineEvent>, max_count: usize) {
     }
 }
 
-/// Leaves only the `traceparent` values of the text, with their trace ID, and the path of a line that a gap may name.
+/// Leaves only the `traceparent` values of the text, with their trace ID and that of a root span, and the path of a line that a gap may name.
 fn remove_text(line: &mut Line) {
     let text = Vec::from_iter(list_traceparents(line)).join(&b' ');
     let fields = line.content.get_fields();
     let needs_path = is_error(line) || !text.is_empty();
     let content = ContentFields {
-        trace_id: fields.trace_id.filter(|_| !text.is_empty()),
+        trace_id: fields
+            .trace_id
+            .filter(|_| !text.is_empty() || has_root_span_id(line)),
         path: if needs_path { fields.path } else { "" },
         text: &text,
         ..fields

@@ -1,6 +1,6 @@
 //! `traces --by first_error.FIELD` against the error that each timeline marks, on clocks that were never measured.
 
-use crate::causes::run_command;
+use crate::causes::{run_command, write_log};
 use crate::support::{ALL_TIME, FLEET_START, share_machine, start_cluster};
 use insitu_testkit::answer::Status;
 use insitu_testkit::time::{Micros, SECOND, format_time};
@@ -81,7 +81,7 @@ pub fn write_random_requests(directory: &Path, request_count: i64) {
 }
 
 /// The file names of the `ambiguous` gaps, without which `summary` must be `complete`.
-fn list_ambiguous_paths(summary: &Value) -> BTreeSet<&str> {
+pub fn list_ambiguous_paths(summary: &Value) -> BTreeSet<&str> {
     let nodes = summary["coverage"]["nodes"].as_array().unwrap();
     let gaps = nodes
         .iter()
@@ -398,7 +398,19 @@ fn cleanup_is_not_taken_for_a_recovery() {
     let cluster = start_cluster(directory.path());
     for (index, ((calls, expected), _)) in requests() {
         let pattern = format!("{{trace_id:{:032x}}}", 0xdef_0000 + index);
-        let (traces, timeline_summary) = run_command(&cluster.client, &["traces", &pattern]);
+        // The events are 3 ms apart, so the default bound leaves more candidates.
+        let (traces, _) = run_command(&cluster.client, &["traces", &pattern]);
+        let events = traces[0]["events"].as_array().unwrap().iter();
+        let marked =
+            events.filter(|it| it["first_error"] == true || it["possible_first_error"] == true);
+        let services = Vec::from_iter(marked.map(|event| event["service"].as_str().unwrap()));
+        assert!(
+            expected.iter().all(|it| services.contains(it)),
+            "{index}: {services:?}"
+        );
+
+        let arguments = ["traces", &pattern, "--clock-skew=0s"];
+        let (traces, timeline_summary) = run_command(&cluster.client, &arguments);
         let events = traces[0]["events"].as_array().unwrap().iter();
         let mark = if expected.len() > 1 {
             "possible_first_error"
@@ -408,7 +420,7 @@ fn cleanup_is_not_taken_for_a_recovery() {
         let marked = events.filter(|event| event[mark] == true);
         let services = Vec::from_iter(marked.map(|event| event["service"].as_str().unwrap()));
         assert_eq!(services, *expected, "{index}: {calls:?}");
-        let by_service = ["traces", &pattern, "--by=first_error.service"];
+        let by_service = [&arguments[..], &["--by=first_error.service"]].concat();
         let (rows, group_summary) = run_command(&cluster.client, &by_service);
         let (last, others) = expected.split_last().unwrap();
         assert_eq!(
@@ -549,13 +561,32 @@ fn undecided_traceparent_is_a_gap_in_timelines_and_groups() {
     }
     logs.write_files(directory.path());
     let cluster = start_cluster(directory.path());
-    for (index, (_, _, skew, is_undecided)) in (0..).zip(cases) {
+    for (index, (time_ms, _, skew, is_undecided)) in (0..).zip(cases) {
         let pattern = format!("{{trace_id:{}}}", format_trace_id(index));
         for flag in ["--limit=1", "--by=first_error.service"] {
             let arguments = ["traces", &pattern, "--clock-skew", skew, flag];
             let (_, summary) = run_command(&cluster.client, &arguments);
-            let expected = BTreeSet::from_iter(is_undecided.then_some("front.log"));
-            assert_eq!(list_ambiguous_paths(&summary), expected, "{index} {flag}");
+            let paths = list_ambiguous_paths(&summary);
+            // The two errors are too close for a group to be decided.
+            let nodes = summary["coverage"]["nodes"].as_array().unwrap().iter();
+            let gaps = nodes.filter_map(|node| node["gaps"].as_array()).flatten();
+            let gaps = gaps.filter(|gap| gap["reason"] == "ambiguous");
+            let (error_gaps, parent_gaps): (Vec<_>, Vec<_>) =
+                gaps.partition(|gap| gap["detail"].as_str().unwrap().contains("first error"));
+            assert_eq!(
+                parent_gaps.len(),
+                usize::from(is_undecided),
+                "{index} {flag}"
+            );
+            assert!(
+                !is_undecided || paths.contains("front.log"),
+                "{index} {flag}"
+            );
+            let is_close = skew != "0s" && time_ms > 500;
+            assert!(
+                error_gaps.is_empty() || is_close && flag != "--limit=1",
+                "{index} {flag}"
+            );
         }
     }
 }
@@ -587,4 +618,37 @@ fn error_that_is_dated_at_its_start_counts_at_its_end() {
     for first_errors in list_first_errors(&cluster.client, "event", &[]) {
         assert_eq!(Vec::from_iter(first_errors), ["payment-0"]);
     }
+}
+
+#[test]
+fn retry_of_another_call_hides_no_first_error() {
+    let _machine = share_machine();
+    // The retry belongs to a second call of payment, and the ledger fails because of the first.
+    let events = [
+        ("checkout", 0, "info", "started"),
+        ("payment", 10, "error", "charge failed"),
+        ("payment", 20, "info", "retrying the exchange rate"),
+        ("payment", 30, "info", "exchange rate loaded"),
+        ("ledger", 40, "info", "booking"),
+        ("ledger", 50, "error", "no charge to book"),
+        ("checkout", 60, "info", "finished"),
+    ];
+    let trace_id = "4bf92f3577b34da6a3ce929d0e0e4736";
+    let events = events.iter().map(|(service, second, level, message)| {
+        let event =
+            json!({"service": service, "level": level, "msg": message, "trace_id": trace_id});
+        (*second, event)
+    });
+    let directory = tempfile::tempdir().unwrap();
+    write_log(directory.path(), "node", "app", events);
+    let cluster = start_cluster(directory.path());
+    let (rows, summary) = run_command(
+        &cluster.client,
+        &["traces", "{*}", "--by=first_error.service"],
+    );
+    let service = &rows[0]["group"]["first_error.service"];
+    assert!(
+        service == "payment" || summary["status"] != "complete",
+        "the first error is in {service}"
+    );
 }

@@ -95,7 +95,13 @@ fn first_errors_of_wide_requests_are_read_in_bounded_rounds() {
         "--output=ndjson",
     ];
     let output = cluster.client.run(&arguments).unwrap();
-    assert_eq!(output.exit_code, 0, "{}", output.stderr);
+    // The errors of a request have one timestamp, so only the nodes that lose the tie have a gap.
+    let records =
+        serde_json::Deserializer::from_slice(&output.stdout).into_iter::<serde_json::Value>();
+    let records = Vec::from_iter(records.map(Result::unwrap));
+    let ambiguous_paths = crate::first_errors::list_ambiguous_paths(records.last().unwrap());
+    assert_eq!(Vec::from_iter(ambiguous_paths), ["a.log", "b.log", "c.log"]);
+    assert_eq!(records[0]["count"], TRACE_COUNT);
     let peak_bytes = cluster.read_peak_memory("a").unwrap();
     assert!(peak_bytes < 300 << 20, "{peak_bytes}");
 }

@@ -1,8 +1,8 @@
 //! The known issues that a few static log lines show. Each test asserts the right answer, and is expected to fail.
 
-use crate::causes::{run_command, write_log};
+use crate::causes::run_command;
 use crate::support::{share_machine, start_cluster};
-use serde_json::{Value, json};
+use serde_json::Value;
 use std::fs;
 use std::path::Path;
 
@@ -21,39 +21,6 @@ fn query_files(files: &[(&str, &str)], arguments: &[&str]) -> (Vec<Value>, Value
         fs::write(logs.path().join("node").join(name), text).unwrap();
     }
     query_logs(logs.path(), arguments)
-}
-
-/// Each of `events` is a service, a second, a level and a message of one trace on one node, without span IDs.
-fn query_trace(events: &[(&str, i64, &str, &str)], arguments: &[&str]) -> (Vec<Value>, Value) {
-    let logs = tempfile::tempdir().unwrap();
-    let events = events.iter().map(|(service, second, level, message)| {
-        let event =
-            json!({"service": service, "level": level, "msg": message, "trace_id": TRACE_ID});
-        (*second, event)
-    });
-    write_log(logs.path(), "node", "app", events);
-    query_logs(logs.path(), arguments)
-}
-
-#[test]
-#[should_panic(expected = "the first error is in \"ledger\"")]
-fn known_issue_retry_of_another_call_hides_no_first_error() {
-    // The retry belongs to a second call of payment, and the ledger fails because of the first.
-    let events = [
-        ("checkout", 0, "info", "started"),
-        ("payment", 10, "error", "charge failed"),
-        ("payment", 20, "info", "retrying the exchange rate"),
-        ("payment", 30, "info", "exchange rate loaded"),
-        ("ledger", 40, "info", "booking"),
-        ("ledger", 50, "error", "no charge to book"),
-        ("checkout", 60, "info", "finished"),
-    ];
-    let (rows, summary) = query_trace(&events, &["traces", "{*}", "--by=first_error.service"]);
-    let service = &rows[0]["group"]["first_error.service"];
-    assert!(
-        service == "payment" || summary["status"] != "complete",
-        "the first error is in {service}"
-    );
 }
 
 #[test]

@@ -11,6 +11,8 @@ pub(super) const IS_FROM_PROXY: u8 = 4;
 pub(super) const IS_UNPAIRED: u8 = 8;
 pub(super) const IS_FROM_LINK_FIELD: u8 = 16;
 pub(super) const SHOWS_PROGRESS: u8 = 32;
+/// 0.4.0 neither sets nor reads it.
+pub(super) const IS_ROOT: u8 = 64;
 
 /// If it has journal entries, [`SourceQueues`] follow it, which 0.4.0 ignores.
 #[derive(Serialize, Deserialize)]

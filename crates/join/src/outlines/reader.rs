@@ -142,6 +142,7 @@ impl<'a> DecodedTrace<'a> {
             is_error: has_flag(IS_ERROR),
             is_linked: has_flag(IS_LINKED),
             is_from_proxy: has_flag(IS_FROM_PROXY),
+            is_root: has_flag(IS_ROOT),
         });
         self.step_events.push(TraceEvent {
             time: absolute.time,

@@ -81,6 +81,7 @@ impl<'a> OutlineWriter<'a> {
             (IS_ERROR, event.is_error),
             (IS_LINKED, event.is_linked),
             (IS_FROM_PROXY, event.is_from_proxy),
+            (IS_ROOT, event.is_root),
             (IS_UNPAIRED, ids.is_some_and(|ids| ids.is_unpaired)),
             (
                 IS_FROM_LINK_FIELD,

@@ -1,5 +1,6 @@
 //! The evaluator against an exhaustive search, and the encodings against their inputs.
 
+mod call_trees;
 mod clock_offsets;
 mod encodings;
 mod exhaustive;

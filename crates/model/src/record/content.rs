@@ -29,6 +29,7 @@ pub struct ContentFields<'a> {
 pub struct SpanBytes<'a> {
     pub span_id: Option<&'a [u8]>,
     pub parent_span_id: Option<&'a [u8]>,
+    pub trace_id: Option<&'a [u8]>,
     pub service: Option<&'a [u8]>,
 }
 
@@ -92,10 +93,11 @@ impl LineContent {
 
     pub fn get_span_bytes(&self) -> SpanBytes<'_> {
         let mut rest = &self.0[..];
-        let [span_id, parent_span_id, _, service] = [(); 4].map(|()| read_string(&mut rest));
+        let [span_id, parent_span_id, trace_id, service] = [(); 4].map(|()| read_string(&mut rest));
         SpanBytes {
             span_id: span_id.map(trim_span_id),
             parent_span_id: parent_span_id.map(trim_span_id),
+            trace_id,
             service,
         }
     }

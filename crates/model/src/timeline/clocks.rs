@@ -16,6 +16,47 @@ pub struct NodeClock {
     pub offset: Micros,
     /// How far a time that is corrected by `offset` can still be from another node's.
     pub error: Micros,
+    /// Bounds on the node's clock minus the reference clock, if they were measured at that time.
+    measured: Option<(Micros, Micros)>,
+}
+
+/// Bounds on when something happened. Unlike a [`Schedule`], they rest on no estimate.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct EventTime {
+    pub node: u32,
+    /// The first and the last microsecond that the timestamp can stand for, by the node's clock.
+    pub logged: (Micros, Micros),
+    /// The same by the reference clock, if the node's clock was measured at that time.
+    pub measured: Option<(Micros, Micros)>,
+    /// See [`NodeClock::error`].
+    pub error: Micros,
+}
+
+impl EventTime {
+    /// The start and the end of what `line` reports.
+    pub fn bound_range(line: &OutlineEvent, clock: NodeClock) -> (EventTime, EventTime) {
+        let bound = |time: Micros| {
+            let start = time.saturating_sub(line.resolution.get_max_lead());
+            let end = time.saturating_add(line.resolution.get_max_delay() - 1);
+            let correct = |(low, high)| (start.saturating_sub(high), end.saturating_sub(low));
+            EventTime {
+                node: line.node,
+                logged: (start, end),
+                measured: clock.measured.map(correct),
+                error: clock.error,
+            }
+        };
+        let (start, end) = line.get_range(line.time);
+        (bound(start), bound(end))
+    }
+
+    pub fn is_certainly_before(&self, other: &EventTime) -> bool {
+        match self.measured.zip(other.measured) {
+            _ if self.node == other.node => self.logged.1 < other.logged.0,
+            Some((own, other)) => own.1 < other.0,
+            None => self.logged.1.saturating_add(self.error.max(other.error)) < other.logged.0,
+        }
+    }
 }
 
 impl NodeClock {
@@ -26,6 +67,7 @@ impl NodeClock {
             return NodeClock {
                 offset: 0,
                 error: skew,
+                measured: None,
             };
         };
         // Zero where possible, and else whole milliseconds, keeps a ping's jitter out of the output.
@@ -41,7 +83,11 @@ impl NodeClock {
         } else {
             skew
         };
-        NodeClock { offset, error }
+        NodeClock {
+            offset,
+            error,
+            measured: measured.filter(|_| is_covering),
+        }
     }
 
     /// How far the corrected times of two simultaneous events can be apart.

@@ -1,10 +1,12 @@
 //! What places an event in its timeline, without its text.
 
 use super::{LoggedDuration, RecoveryEvidence, is_proxy};
-use crate::record::{Line, LineIds};
+use crate::record::{Line, LineIds, trim_span_id};
 use insitu_query::{Level, Micros, Resolution};
 use std::num::NonZeroU64;
 use xxhash_rust::xxh3::xxh3_64;
+
+pub(super) const SPAN_ID_DIGITS: usize = 16;
 
 /// The hash of a span ID without its leading zeros.
 pub type SpanKey = NonZeroU64;
@@ -30,6 +32,8 @@ pub struct OutlineEvent {
     pub is_linked: bool,
     /// It is linked or an error, has no span ID, and states a proxy's duration.
     pub is_from_proxy: bool,
+    /// Its span ID is the low half of its trace ID, as that of a root span is with Jaeger's clients and B3.
+    pub is_root: bool,
 }
 
 /// What a timeline reads from the text of an event. Each method takes an [`OutlineEvent::index`].
@@ -49,6 +53,15 @@ pub fn hash_service(name: &[u8]) -> u64 {
 
 pub(super) fn hash_span_id(trimmed_id: &[u8]) -> SpanKey {
     NonZeroU64::new(xxh3_64(trimmed_id)).unwrap_or(NonZeroU64::MIN)
+}
+
+/// See [`OutlineEvent::is_root`].
+pub fn has_root_span_id(line: &Line) -> bool {
+    let strings = line.content.get_span_bytes();
+    let ids = strings.span_id.zip(strings.trace_id);
+    ids.is_some_and(|(span_id, trace_id)| {
+        span_id == trim_span_id(&trace_id[trace_id.len().saturating_sub(SPAN_ID_DIGITS)..])
+    })
 }
 
 impl OutlineEvent {
@@ -75,6 +88,7 @@ impl OutlineEvent {
             is_from_proxy: (is_linked || is_error)
                 && strings.span_id.is_none()
                 && (line.duration).is_some_and(|it| is_proxy(it, line.content.get_service())),
+            is_root: has_root_span_id(line),
         }
     }
 

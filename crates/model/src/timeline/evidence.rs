@@ -16,7 +16,7 @@ pub struct RecoveryEvidence {
     pub is_fallback: bool,
     /// Something other than a cleanup has succeeded.
     pub is_success: bool,
-    /// Equal for two lines that name the same operation.
+    /// Equal for two lines that name the same operation. It is odd for a route or a method, and even for a message.
     pub operation: Option<u64>,
 }
 
@@ -70,11 +70,16 @@ impl RecoveryEvidence {
             is_fallback: is_fallback && !is_negated,
             is_success: is_success && !is_cleanup,
             operation: match names.iter().any(is_specific) {
-                true => Some(hash_words(&names.join(&b' '))),
-                false => (!is_bare).then(|| hash_words(text)),
+                true => Some(hash_words(&names.join(&b' ')) | 1),
+                false => (!is_bare).then(|| hash_words(text) & !1),
             },
         }
     }
+}
+
+/// Whether a [`RecoveryEvidence::operation`] is a route or a method.
+pub(super) fn is_route(operation: u64) -> bool {
+    operation & 1 == 1
 }
 
 /// Ignores the words with a digit, such as times and IDs.

@@ -3,7 +3,7 @@
 //! A received header names the parent of its line's span, and a sent one a child.
 
 use super::SpanKey;
-use super::event::hash_span_id;
+use super::event::{SPAN_ID_DIGITS, hash_span_id};
 use super::recovery::Timeline;
 use crate::record::{Line, trim_span_id};
 use foldhash::HashMap;
@@ -13,7 +13,6 @@ use std::sync::LazyLock;
 
 const VERSION: &[u8] = b"00-";
 static VERSION_FINDER: LazyLock<Finder<'static>> = LazyLock::new(|| Finder::new(VERSION));
-const SPAN_ID_DIGITS: usize = 16;
 
 /// The `traceparent` values of `line` that have its own trace ID, each up to the hyphen before its flags.
 pub fn list_traceparents(line: &Line) -> impl Iterator<Item = &[u8]> {
@@ -44,6 +43,7 @@ pub(super) fn list_undecided_lines(timeline: Timeline<'_>) -> Vec<usize> {
         tree,
         schedule,
         texts,
+        ..
     } = timeline;
     // By span ID: the position in `order` of its first event, and that event's span.
     let first_events = LazyCell::new(|| {

@@ -1,5 +1,6 @@
 //! Infers the parent of a span whose logs name none, or one without events, such as OpenTelemetry's client span.
 
+use super::OutlineEvent;
 use super::clocks::Schedule;
 use super::spans::{SpanTree, TreeSpan};
 use insitu_query::Micros;
@@ -7,7 +8,11 @@ use std::cmp::Reverse;
 
 /// Gives parents to the roots of `tree`. Returns whether one of them lies outside its new parent, so that the clocks
 /// must be fitted again.
-pub(super) fn infer_parents(tree: &mut SpanTree, schedule: &Schedule) -> bool {
+pub(super) fn infer_parents(
+    lines: &[OutlineEvent],
+    tree: &mut SpanTree,
+    schedule: &Schedule,
+) -> bool {
     if tree
         .spans
         .iter()
@@ -27,28 +32,41 @@ pub(super) fn infer_parents(tree: &mut SpanTree, schedule: &Schedule) -> bool {
         }
     }
     // The sort is stable, so every parent stays before its children, and nesting under an earlier span makes no cycle.
-    spans.sort_by_key(|span| (hulls[*span].0, Reverse(hulls[*span].1)));
-    nest_in_containing_spans(tree, &spans, &hulls);
+    let is_root = |span: &TreeSpan| lines[span.first_line].is_root && span.parent_id_line.is_none();
+    let is_outer = |span: &TreeSpan| span.parent.is_none() && (span.is_proxy || is_root(span));
+    spans.sort_by_key(|span| {
+        let (start, end) = hulls[*span];
+        (start, Reverse(end), !is_outer(&tree.spans[*span]))
+    });
+    nest_in_containing_spans(tree, &spans, &hulls, is_root);
     // Without any logged parent, nothing tells a skewed callee from a later sibling.
     let has_parent_ids = tree.spans.iter().any(|span| span.parent_id_line.is_some());
-    let is_root = |span: &TreeSpan| has_parent_ids && span.has_id && span.parent_id_line.is_none();
-    nest_in_request_span(tree, schedule, &hulls, is_root)
+    let has_root = tree.spans.iter().any(is_root);
+    let may_be_root = |span: &TreeSpan| match has_root {
+        true => is_root(span),
+        false => has_parent_ids && span.has_id && span.parent_id_line.is_none(),
+    };
+    nest_in_request_span(tree, schedule, &hulls, may_be_root)
         | nest_in_request_span(tree, schedule, &hulls, |span| span.is_proxy)
 }
 
-/// Nests each root under the latest of `sorted_spans` that contains it.
+/// Nests each root under the latest of `sorted_spans` that contains it. A span for which `is_trace_root` is true
+/// is below no span with an ID.
 fn nest_in_containing_spans(
     tree: &mut SpanTree,
     sorted_spans: &[usize],
     hulls: &[(Micros, Micros)],
+    is_trace_root: impl Fn(&TreeSpan) -> bool,
 ) {
     let mut open_spans: Vec<(usize, Micros)> = Vec::new();
     for index in sorted_spans.iter().copied() {
         let (start, end) = hulls[index];
         while open_spans.pop_if(|(_, open_end)| *open_end < end).is_some() {}
+        let parent = (open_spans.last().map(|(parent, _)| *parent))
+            .filter(|parent| !(tree.spans[*parent].has_id && is_trace_root(&tree.spans[index])));
         let span = &mut tree.spans[index];
         if span.parent.is_none() {
-            span.parent = open_spans.last().map(|(parent, _)| *parent);
+            span.parent = parent;
             span.is_inferred = span.parent.is_some();
         }
         if start < end {

@@ -85,7 +85,7 @@ impl<'a> Outline<'a> {
         permute(&mut events, order);
         let mut tree = SpanTree::build(&events);
         let mut schedule = Schedule::new(&events, &tree, get_clock);
-        if nesting::infer_parents(&mut tree, &schedule) {
+        if nesting::infer_parents(&events, &mut tree, &schedule) {
             schedule.fit_children(&events, &tree);
         }
         Outline {
@@ -123,12 +123,13 @@ impl<'a> Outline<'a> {
             tree: &self.tree,
             schedule: &self.schedule,
             texts,
+            get_clock: self.get_clock,
         };
         let list_indexes =
             |lines: Vec<usize>| Vec::from_iter(lines.into_iter().map(|it| self.events[it].index));
         Findings {
             first_errors: match needs_first_error {
-                true => list_indexes(list_first_error_lines(timeline, self.get_clock)),
+                true => list_indexes(list_first_error_lines(timeline)),
                 false => Vec::new(),
             },
             undecided_parents: list_indexes(list_undecided_lines(timeline)),

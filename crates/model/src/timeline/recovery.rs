@@ -1,14 +1,16 @@
 //! Finds the errors that a request recovered from before it failed for another reason.
 
-use super::clocks::Schedule;
+use super::clocks::{EventTime, Schedule};
+use super::evidence::is_route;
 use super::spans::SpanTree;
-use super::{EventTexts, OutlineEvent};
+use super::{EventTexts, GetClock, OutlineEvent};
 use crate::record::Line;
 use foldhash::{HashMap, HashSet};
 use insitu_query::time::MILLISECOND;
 use insitu_query::{Level, Micros};
 use regex::bytes::Regex;
 use std::borrow::Cow;
+use std::cell::LazyCell;
 use std::ops::Range;
 use std::sync::LazyLock;
 
@@ -38,23 +40,114 @@ pub(super) struct Timeline<'a> {
     pub tree: &'a SpanTree,
     pub schedule: &'a Schedule,
     pub texts: &'a dyn EventTexts,
+    pub get_clock: GetClock<'a>,
+}
+
+impl Timeline<'_> {
+    /// The start and the end of what the line at `index` reports.
+    pub fn bound_range(&self, index: usize) -> (EventTime, EventTime) {
+        let line = &self.lines[index];
+        EventTime::bound_range(line, (self.get_clock)(line.node, line.time))
+    }
 }
 
 pub(super) struct Recovery {
     /// The lines of the errors that the request has left behind.
-    pub errors: Vec<usize>,
-    /// Otherwise a failure and its cleanup would give the same events.
-    pub is_proven: bool,
+    pub recovered: Vec<usize>,
+    /// Those of `recovered` that may report the failure of a caller, and that only an estimate puts before the recovery.
+    pub undecided: Vec<usize>,
+    pub proof: Proof,
 }
 
-/// The lines of the errors that belong to the error at line `origin`, if the request recovered from it and has a later
-/// one of the ascending `errors`. They are those of its service, and those of its callers before the recovery.
-///
-/// A request has recovered if the service made progress, in that span or in a retry, and then another service did.
-/// It also has if a caller made progress without an error of its own, and then a new call failed.
-pub(super) fn find_recovered_errors(
+impl Recovery {
+    fn new(recovered: Vec<usize>, proof: Proof) -> Recovery {
+        Recovery {
+            recovered,
+            undecided: Vec::new(),
+            proof,
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Proof {
+    Proven,
+    /// A failure and its cleanup would give the same events.
+    Unproven,
+    /// The failed call has a retry or a fallback, but the timeline does not show that the request went on after it.
+    OutOfOrder,
+}
+
+/// What the request has left behind if it recovered from the error at line `origin`, which is one of the ascending `errors`.
+/// Those are the errors of its service, and those of its callers before the recovery.
+pub(super) fn find_recovery(
     timeline: Timeline<'_>,
     origin: usize,
+    errors: &[usize],
+) -> Option<Recovery> {
+    let lines = timeline.lines;
+    let position = timeline.order.iter().position(|index| *index == origin)?;
+    let order = &*advance_retried_successes(timeline, position);
+    let timeline = Timeline { order, ..timeline };
+    let path = CallPath::new(timeline.tree, timeline.tree.line_spans[origin]);
+    let (tree, texts) = (timeline.tree, timeline.texts);
+    let is_left_behind = |error: usize| {
+        let evidence = texts.read_evidence(lines[error].index);
+        let span = tree.line_spans[error];
+        let mut later = error + 1..tree.node_lines[tree.spans[span].node].end;
+        lines[error].service == lines[origin].service
+            || evidence.is_retry
+            || evidence.is_fallback
+            || later.any(|it| tree.line_spans[it] == span && texts.shows_progress(lines[it].index))
+    };
+    if let Some(mut recovery) = find_continuation(timeline, &path, position, errors) {
+        (recovery.undecided).extend(recovery.recovered.iter().filter(|it| !is_left_behind(**it)));
+        return Some(recovery);
+    }
+    let mut recovery = find_unordered_recovery(timeline, &path, position, errors)?;
+    recovery.recovered.retain(|error| is_left_behind(*error));
+    (recovery.recovered.len() < errors.len()).then_some(recovery)
+}
+
+/// The recovery from the error at `position` of the timeline, wherever the other `errors` are.
+fn find_unordered_recovery(
+    timeline: Timeline<'_>,
+    path: &CallPath,
+    position: usize,
+    errors: &[usize],
+) -> Option<Recovery> {
+    let Timeline { lines, order, .. } = timeline;
+    let is_own = |index: &usize| lines[*index].service == lines[order[position]].service;
+    let is_error = |index: &usize| errors.binary_search(index).is_ok();
+    let end = (order.iter()).rposition(|index| is_own(index) || is_error(index))? + 1;
+    let proof_position = find_recovery_proof(timeline, path, position..end, None)?;
+    let is_on_path = |index: &usize| path.contains(timeline.tree.line_spans[*index]);
+    let recovered = order[position..=proof_position].iter().copied();
+    let recovered =
+        Vec::from_iter(recovered.filter(|it| is_error(it) && (is_own(it) || is_on_path(it))));
+    let read_evidence = |index: &usize| timeline.texts.read_evidence(lines[*index].index);
+    let proof_line = &order[proof_position];
+    let is_proven = is_own(proof_line)
+        && read_evidence(proof_line).is_success
+        && timeline.texts.shows_progress(lines[*proof_line].index)
+        && recovered.iter().any(|error| read_evidence(error).is_retry);
+    let proof = if is_proven {
+        Proof::Proven
+    } else {
+        Proof::OutOfOrder
+    };
+    Some(Recovery::new(recovered, proof))
+}
+
+/// The recovery from the error at `origin_position` of the timeline, if the request went on to a later one of `errors`.
+///
+/// It did if the service made progress, in that span or in a retry, and then another service did.
+/// It also did if a caller made progress without an error of its own, and then a new call failed.
+/// Before a later error of the same service, that must have reported a success.
+fn find_continuation(
+    timeline: Timeline<'_>,
+    path: &CallPath,
+    origin_position: usize,
     errors: &[usize],
 ) -> Option<Recovery> {
     let Timeline {
@@ -63,19 +156,23 @@ pub(super) fn find_recovered_errors(
         tree,
         schedule,
         texts,
+        ..
     } = timeline;
+    let (origin, start) = (order[origin_position], origin_position + 1);
     let service = lines[origin].service;
-    let is_other_error =
-        |index: &usize| errors.binary_search(index).is_ok() && lines[*index].service != service;
-    let start = order.iter().position(|index| *index == origin)? + 1;
-    if !order[start..].iter().any(is_other_error) {
-        return None;
-    }
-    let order = &*advance_retried_successes(timeline, start - 1);
-    let timeline = Timeline { order, ..timeline };
-    let following = order.get(start..=order.iter().rposition(is_other_error)?)?;
+    let is_error = |index: &usize| errors.binary_search(index).is_ok();
+    let following = order.get(start..=order.iter().rposition(is_error)?)?;
     let origin_span = tree.line_spans[origin];
-    let path = CallPath::new(tree, origin_span);
+    let is_proven = |failure_position: usize| {
+        let failure_span = Some(tree.line_spans[order[failure_position]]);
+        find_recovery_proof(
+            timeline,
+            path,
+            origin_position..failure_position,
+            failure_span,
+        )
+        .is_some()
+    };
 
     // Progress off the path matters only beside that of the service.
     let is_own_event = |index: &usize| lines[*index].service == service && !lines[*index].is_error;
@@ -90,11 +187,13 @@ pub(super) fn find_recovered_errors(
         let span = tree.line_spans[index];
         let time = schedule.times[index];
         let path_position = path.positions[span];
-        let is_on_path = path_position.is_some_and(|position| path.spans[position] == span);
+        let is_on_path = path.contains(span);
         let is_own = line.service == service;
         if !line.is_error {
             let is_relevant = is_on_path || has_own_event;
-            if !(is_relevant && texts.shows_progress(line.index)) {
+            let is_fallback =
+                || (is_own || is_on_path) && texts.read_evidence(line.index).is_fallback;
+            if !(is_relevant && (texts.shows_progress(line.index) || is_fallback())) {
                 continue;
             }
             if is_own {
@@ -103,6 +202,8 @@ pub(super) fn find_recovered_errors(
                     && (attempt.other_progress_time)
                         .is_some_and(|other| time - other <= MILLISECOND);
                 attempt.has_succeeded = true;
+                attempt.has_reported_success |=
+                    texts.shows_progress(line.index) && texts.read_evidence(line.index).is_success;
             } else {
                 attempt.has_later_progress |= attempt.has_succeeded;
                 attempt.other_progress_time = Some(time);
@@ -111,9 +212,14 @@ pub(super) fn find_recovered_errors(
                 attempt.resumption_times.entry(span).or_insert(time);
             }
         } else if is_own {
+            if attempt.has_reported_success && is_error(&index) && is_proven(position) {
+                let proof = failed_caller.map_or(Proof::Proven, |_| Proof::Unproven);
+                recovered.retain(|error| lines[*error].service == service);
+                return Some(Recovery::new(recovered, proof));
+            }
             recovered.push(index);
             attempt = Attempt::default();
-        } else if errors.binary_search(&index).is_ok() {
+        } else if is_error(&index) {
             let caller = path_position.filter(|_| !is_on_path);
             let caller = caller.map(|position| path.spans[position]);
             let is_new_call = (caller.and_then(|caller| attempt.resumption_times.get(&caller)))
@@ -124,11 +230,11 @@ pub(super) fn find_recovered_errors(
             let is_within_failed_caller = failed_caller
                 .is_none_or(|failed| path_position.is_some_and(|position| position <= failed));
             if has_recovered && is_within_failed_caller || is_new_call && failed_caller.is_none() {
-                let is_proven = is_recovery_proven(timeline, &path, start - 1..position);
-                return Some(Recovery {
-                    errors: recovered,
-                    is_proven,
-                });
+                let proof = match is_proven(position) {
+                    true => Proof::Proven,
+                    false => Proof::Unproven,
+                };
+                return Some(Recovery::new(recovered, proof));
             }
             if is_on_path {
                 if attempt.has_succeeded {
@@ -174,11 +280,17 @@ fn advance_retried_successes(timeline: Timeline<'_>, origin_position: usize) -> 
     order
 }
 
-/// Whether the events at the positions `range` of the timeline, from an error up to the next failure, rule out a cleanup.
+/// The position of the event that rules out a cleanup, among those at `range` of the timeline, which start with an error.
+/// The error that follows them is in `failure_span`.
 ///
-/// They do if the error's service or a caller reports a fallback, or if that service makes progress in a retry, which is
-/// announced or repeats the failed operation. They also do if a failed span reports a success, and the failure is outside it.
-fn is_recovery_proven(timeline: Timeline<'_>, path: &CallPath, range: Range<usize>) -> bool {
+/// That is a fallback of the failed call, or progress of its service in a retry, which is announced or repeats the failed
+/// operation, or a success of a failed span that `failure_span` is outside of. Evidence of another call is none.
+fn find_recovery_proof(
+    timeline: Timeline<'_>,
+    path: &CallPath,
+    range: Range<usize>,
+    failure_span: Option<usize>,
+) -> Option<usize> {
     let Timeline {
         lines,
         order,
@@ -188,7 +300,7 @@ fn is_recovery_proven(timeline: Timeline<'_>, path: &CallPath, range: Range<usiz
     } = timeline;
     let service = lines[order[range.start]].service;
     let is_own = |index: usize| lines[index].service == service;
-    let is_on_path = |span: usize| path.positions[span].is_some_and(|it| path.spans[it] == span);
+    let read_evidence = |index: usize| texts.read_evidence(lines[index].index);
     let is_own_error =
         |position: &usize| is_own(order[*position]) && lines[order[*position]].is_error;
     let last_error = range.clone().rfind(is_own_error).unwrap_or(range.start);
@@ -196,38 +308,72 @@ fn is_recovery_proven(timeline: Timeline<'_>, path: &CallPath, range: Range<usiz
     let mut failed_spans = HashSet::from_iter(error_spans.map(|it| tree.line_spans[order[it]]));
     let own_events = order.iter().copied().filter(|index| is_own(*index));
     let own_spans = own_events.map(|index| tree.line_spans[index]);
-    failed_spans.extend(own_spans.filter(|span| is_on_path(*span)));
+    failed_spans.extend(own_spans.filter(|span| path.contains(*span)));
     let is_in_failed_span = |index: &usize| failed_spans.contains(&tree.line_spans[*index]);
-    let failed_events = order[..=last_error]
-        .iter()
-        .copied()
-        .filter(is_in_failed_span);
-    let failed_operations = HashSet::from_iter(
-        failed_events.filter_map(|index| texts.read_evidence(lines[index].index).operation),
-    );
-    let failure_caller = path.positions[tree.line_spans[order[range.end]]];
+    let failure_caller = failure_span.and_then(|span| path.positions[span]);
     let is_failure_outside =
         failure_caller.is_none_or(|it| !failed_spans.contains(&path.spans[it]));
 
+    // The events before the error are read only if some later one needs them.
+    let failed_operations = LazyCell::new(|| {
+        let failed_events = order[..=last_error]
+            .iter()
+            .copied()
+            .filter(is_in_failed_span);
+        HashSet::from_iter(failed_events.filter_map(|index| read_evidence(index).operation))
+    });
+    let has_failed_route = LazyCell::new(|| failed_operations.iter().any(|it| is_route(*it)));
+    // By span of the service: whether it repeats the failed operation, once a line has shown that or another route.
+    let mut repetitions = HashMap::default();
+    // The failed span or a caller has announced a retry.
     let mut is_retried = false;
-    for &index in &order[last_error..range.end] {
+    // Since the error, a caller may have begun another call, and another service's call has failed.
+    let (mut has_caller_continued, mut has_other_failure) = (false, false);
+    let mut other_events = Vec::new();
+    for (position, &index) in (last_error..).zip(&order[last_error..range.end]) {
         let (line, span) = (&lines[index], tree.line_spans[index]);
-        let evidence = texts.read_evidence(line.index);
-        is_retried |= evidence.is_retry;
-        if evidence.is_fallback && (is_own(index) || is_on_path(span)) {
-            return true;
+        if !is_own(index) && !path.contains(span) {
+            other_events.push(line.index);
+            continue;
         }
-        let is_repeated = (evidence.operation).is_some_and(|it| failed_operations.contains(&it));
+        let (evidence, is_progress) = (read_evidence(index), texts.shows_progress(line.index));
+        if !is_own(index) {
+            if evidence.is_retry || evidence.is_fallback {
+                has_other_failure |= other_events.drain(..).any(|it| !texts.shows_progress(it));
+            }
+            if evidence.is_fallback && !has_caller_continued && !has_other_failure {
+                return Some(position);
+            }
+            is_retried |= evidence.is_retry && !has_other_failure;
+            has_caller_continued |= is_progress;
+            continue;
+        }
         // Without a span ID, a later call is in the same span. In one with an ID, each line may name the operation.
-        let has_succeeded = match is_in_failed_span(&index) && tree.spans[span].has_id {
-            true => evidence.is_success && is_failure_outside,
-            false => is_repeated,
-        };
-        if is_own(index) && texts.shows_progress(line.index) && (is_retried || has_succeeded) {
-            return true;
+        let has_id = tree.spans[span].has_id;
+        let is_failed_call = position == last_error || is_in_failed_span(&index) && has_id;
+        let mut is_repeated = false;
+        if !is_failed_call {
+            is_repeated = (evidence.operation).is_some_and(|it| failed_operations.contains(&it));
+            if is_repeated || evidence.operation.is_some_and(is_route) && *has_failed_route {
+                let is_repetition = repetitions.entry(span).or_insert(is_repeated);
+                *is_repetition = is_repeated || *is_repetition && has_id;
+            }
+            if repetitions.get(&span) == Some(&false) {
+                continue;
+            }
+        }
+        if is_failed_call || repetitions.contains_key(&span) {
+            if evidence.is_fallback {
+                return Some(position);
+            }
+            is_retried |= evidence.is_retry;
+        }
+        let has_succeeded = is_failed_call && evidence.is_success && is_failure_outside;
+        if is_progress && (is_retried || is_repeated || has_succeeded) {
+            return Some(position);
         }
     }
-    false
+    None
 }
 
 /// What has happened since the latest error of the origin's service.
@@ -235,6 +381,8 @@ fn is_recovery_proven(timeline: Timeline<'_>, path: &CallPath, range: Range<usiz
 struct Attempt {
     /// That service has made progress.
     has_succeeded: bool,
+    /// That progress includes [`super::RecoveryEvidence::is_success`].
+    has_reported_success: bool,
     /// Another service has made progress after that.
     has_later_progress: bool,
     /// Of the latest progress of another service.
@@ -275,6 +423,10 @@ impl CallPath {
             positions,
             calls,
         }
+    }
+
+    fn contains(&self, span: usize) -> bool {
+        self.positions[span].is_some_and(|position| self.spans[position] == span)
     }
 
     /// When the call began that leads from the path to `span`.

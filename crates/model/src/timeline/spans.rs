@@ -39,6 +39,10 @@ pub(super) struct TreeSpan {
 }
 
 impl TreeSpan {
+    pub fn get_logged_parent(&self) -> Option<usize> {
+        self.parent.filter(|_| !self.is_inferred)
+    }
+
     pub fn is_coarse(&self) -> bool {
         self.resolution.is_whole_second()
     }

@@ -6,7 +6,7 @@ use insitu_query::time::Window;
 use std::collections::BTreeMap;
 
 const PARENT_DETAIL: &str = "ambiguous: a `traceparent` may name the parent or a child of its line's span; if it was received, set `fields.parent_span_id` in its source";
-const RECOVERY_DETAIL: &str = "ambiguous: a request may have recovered from an error in it, or failed with that error and then cleaned up, so its first error is undecided; no setting decides that, but a caller's line that reports the failure, a retry or a fallback does";
+const RECOVERY_DETAIL: &str = "ambiguous: a request may have recovered from an error in it, or another error is too close for the clocks, so its first error is undecided; logged parent IDs or a smaller `--clock-skew` may decide that, and so does a line that reports the retry or the fallback";
 const DURATION_DETAIL: &str = "ambiguous: the comma of a stated duration such as `1,250ms` may group thousands or start a fraction; no setting decides that";
 
 /// Why a line has two readings.

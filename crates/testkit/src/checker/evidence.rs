@@ -110,6 +110,7 @@ impl RequestLogs<'_> {
             error: (event.kind == Kind::Failed).then(|| {
                 let line = schedule.render_line(event);
                 Box::new(ErrorSpans {
+                    may_announce_retry: false,
                     service: line.service,
                     span_id: line.span_id,
                     parent_span_id: line.parent_span_id,

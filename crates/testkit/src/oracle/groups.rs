@@ -54,11 +54,17 @@ impl KnownTrace<'_> {
                 let mut progress =
                     others.filter(|other| other.may_show_progress && follows(other, event));
                 progress.any(|progress| {
-                    list_errors().any(|error| {
-                        follows(error, event)
-                            && follows(error, progress)
-                            && (may_be_caller || has_other_service(error, event))
-                    })
+                    let is_retried = |error: &KnownEvent| {
+                        error.error.as_ref().is_some_and(|it| it.may_announce_retry)
+                            && follows(progress, error)
+                    };
+                    let is_own = progress.occurrence.ids.service == event.occurrence.ids.service;
+                    is_own && list_errors().any(is_retried)
+                        || list_errors().any(|error| {
+                            follows(error, event)
+                                && follows(error, progress)
+                                && (may_be_caller || has_other_service(error, event) || is_own)
+                        })
                 })
             };
             let errors = Vec::from_iter(errors.iter().map(|member| {

@@ -1,6 +1,6 @@
 //! Checks the timelines of an answer.
 
-mod recovery;
+pub(super) mod recovery;
 pub(super) mod undecided;
 
 use super::claims::Inclusion;
@@ -9,9 +9,10 @@ use super::matches::{KnownTrace, Member};
 use super::{Case, KnownEvent, TraceKey, require, timeline_order, violation};
 use crate::answer::{Line, Marks, Trace};
 use crate::linking::get_low_half;
+use crate::time::SECOND;
 use anyhow::Result;
 use recovery::Recoveries;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 /// A trace record with the event of each of its lines.
 pub(super) struct Timeline<'a> {
@@ -298,6 +299,44 @@ impl Case<'_> {
             Order,
             "first_error is on {marked:?}, expected one of {candidates:?}"
         );
+        self.check_possible_first_errors(timeline, &recoveries, &recovered)
+    }
+
+    /// Each needs a possible recovery, or must not be proven later than an error without one.
+    fn check_possible_first_errors(
+        &self,
+        timeline: &Timeline<'_>,
+        recoveries: &Recoveries<'_>,
+        recovered: &BTreeSet<usize>,
+    ) -> Result<()> {
+        let events = || timeline.events.iter().enumerate();
+        if !events().any(|(_, (_, marks))| marks.possible_first_error) {
+            return Ok(());
+        }
+        let errors = events().filter(|(_, (event, _))| event.error.is_some());
+        let errors = Vec::from_iter(errors.map(|(index, (event, _))| {
+            // A candidate after another of its file shows that the timestamps contradict the calls.
+            let is_candidate = |(other, marks): &(KnownEvent, Marks)| {
+                marks.possible_first_error && other.occurrence.stream == event.occurrence.stream
+            };
+            let is_contradicted = is_candidate(&timeline.events[index])
+                && timeline.events[..index].iter().any(is_candidate);
+            let is_ordered = event.occurrence.resolution <= SECOND && !is_contradicted;
+            (
+                event,
+                is_ordered && !recovered.contains(&index) && !recoveries.may_have_evidence(index),
+            )
+        }));
+        let candidates = list_first_errors(&errors, &self.query, &self.timing);
+        for (index, (event, _)) in events().filter(|(_, (_, marks))| marks.possible_first_error) {
+            require!(
+                recovered.contains(&index)
+                    || event.occurrence.resolution > SECOND
+                    || (candidates.iter()).any(|it| it.get_position() == event.get_position()),
+                Coverage,
+                "an unrecovered error precedes the possible first error {event:?}"
+            );
+        }
         Ok(())
     }
 }

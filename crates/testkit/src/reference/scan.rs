@@ -8,7 +8,8 @@ use crate::answer::Line;
 use crate::linking::{get_low_half, normalize_value};
 use crate::oracle::groups::FIRST_ERROR_PREFIX;
 use crate::oracle::{
-    Batch, ErrorSpans, EventSource, KnownEvent, RankedId, Timing, TraceKey, violation,
+    Batch, ErrorSpans, EventSource, KnownEvent, RankedId, Timing, TraceKey, may_announce_retry,
+    may_report_fallback, violation,
 };
 use crate::time::{HOUR, MILLISECOND, Micros, SECOND};
 use crate::{Operation, Query};
@@ -276,6 +277,7 @@ impl ScannedEvent<'_> {
 
     pub fn to_known_event(&self) -> KnownEvent {
         let get_spans = || ErrorSpans {
+            may_announce_retry: may_announce_retry(&String::from_utf8_lossy(self.event.raw)),
             service: self.get_field("service").unwrap_or_default(),
             span_id: self.get_field("span_id"),
             parent_span_id: self.get_field("parent_span_id"),
@@ -304,7 +306,8 @@ impl ScannedEvent<'_> {
                 ..self.occurrence
             },
             error: (self.event.level >= Some(Level::Error)).then(|| get_spans().into()),
-            may_show_progress: self.event.level < Some(Level::Warn),
+            may_show_progress: self.event.level < Some(Level::Warn)
+                || may_report_fallback(&String::from_utf8_lossy(self.event.raw)),
             path: self.path.clone(),
             offset: self.offset,
             line_id: self

@@ -17,6 +17,34 @@ static FAILURE: LazyLock<Regex> = LazyLock::new(|| {
         .expect("the regex is valid")
 });
 
+/// Occurs in every line that reports a fallback.
+static FALLBACK_HINT: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new("(?i)falling back|fell back|fallback|(?:continuing|proceeding) without")
+        .expect("the regex is valid")
+});
+
+/// Occurs in every error that announces a retry.
+static RETRY_HINT: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new("(?i)retry|trying again").expect("the regex is valid"));
+
+/// Occurs in every line that reports a success.
+static SUCCESS_HINT: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?i)succe|served|\bok\b|recovered|all done|true|\b[23]\d\d\b")
+        .expect("the regex is valid")
+});
+
+pub fn may_report_fallback(text: &str) -> bool {
+    FALLBACK_HINT.is_match(text)
+}
+
+pub fn may_announce_retry(text: &str) -> bool {
+    RETRY_HINT.is_match(text)
+}
+
+fn may_report_success(text: &str) -> bool {
+    SUCCESS_HINT.is_match(text)
+}
+
 /// A timeline's events in order, each with what the timeline says of it.
 pub(super) struct Recoveries<'a> {
     pub events: Vec<(&'a Line, Marks)>,
@@ -28,6 +56,9 @@ impl Recoveries<'_> {
     pub fn list_possible(&self) -> BTreeSet<usize> {
         let mut recovered = BTreeSet::new();
         for origin in self.list_errors(0) {
+            if self.has_reported_success(origin) {
+                recovered.insert(origin);
+            }
             let path = self.list_path(self.events[origin].1.span);
             let mut failures = self.list_foreign_errors(origin).rev();
             if let Some(failure) =
@@ -52,6 +83,43 @@ impl Recoveries<'_> {
         failure.is_some_and(|failure| {
             !possible.contains(&failure) && self.has_recovered(origin, failure, true)
         })
+    }
+
+    /// Whether a later event may report a retry's progress or a fallback for the error at `origin`, in any order with
+    /// the other services' events.
+    /// A caller's error that announces the retry goes with its callee's.
+    pub fn may_have_evidence(&self, origin: usize) -> bool {
+        (self.events[origin].0.text.as_deref()).is_some_and(may_announce_retry)
+            || (origin..self.events.len()).any(|index| {
+                let line = self.events[index].0;
+                line.text.as_deref().is_some_and(may_report_fallback)
+                    || self.is_same_service(origin, index)
+                        && !matches!(line.level.as_deref(), Some("warn" | "error" | "fatal"))
+            })
+    }
+
+    /// Whether the service of the error at `origin` may report a success: of a retry that an error announces, or
+    /// before another error of its own.
+    fn has_reported_success(&self, origin: usize) -> bool {
+        let own_events = (origin..self.events.len()).filter(|it| self.is_same_service(origin, *it));
+        let mut from_success = own_events.skip_while(|index| {
+            let line = self.events[*index].0;
+            matches!(line.level.as_deref(), Some("warn" | "error" | "fatal"))
+                || !line.text.as_deref().is_none_or(may_report_success)
+        });
+        let is_retried = |success: usize| {
+            let mut errors = self
+                .list_errors(origin)
+                .take_while(|error| *error < success);
+            errors.any(|error| {
+                self.events[error]
+                    .0
+                    .text
+                    .as_deref()
+                    .is_none_or(may_announce_retry)
+            })
+        };
+        from_success.any(|index| self.list_errors(index).next() == Some(index) || is_retried(index))
     }
 
     fn list_errors(&self, start: usize) -> impl DoubleEndedIterator<Item = usize> {
@@ -94,7 +162,9 @@ impl Recoveries<'_> {
             let line = self.events[*index].0;
             let failure = if is_strict { &FAILURE_HINT } else { &FAILURE };
             let is_failure = (line.text.as_ref()).map_or(is_strict, |text| failure.is_match(text));
-            !is_failure && !matches!(line.level.as_deref(), Some("warn" | "error" | "fatal"))
+            let is_fallback = !is_strict && line.text.as_deref().is_some_and(may_report_fallback);
+            is_fallback
+                || !is_failure && !matches!(line.level.as_deref(), Some("warn" | "error" | "fatal"))
         }));
         let path = self.list_path(self.events[origin].1.span);
         let failure_path = self.list_path(self.events[failure].1.span);

@@ -3,10 +3,10 @@
 
 use super::super::groups::{FIRST_ERROR_PREFIX, may_follow};
 use super::super::matches::group_traces;
-use super::super::{Case, require};
-use super::recovery::Recoveries;
+use super::super::{Case, KnownEvent, require};
 use crate::Query;
-use crate::answer::{Answer, Line, Marks, NodeStatus, Status, TimeRange};
+use crate::answer::{Answer, NodeStatus, Status, TimeRange};
+use crate::time::SECOND;
 use anyhow::Result;
 use std::borrow::Cow;
 use std::collections::HashSet;
@@ -26,39 +26,8 @@ fn list_first_error_gaps(answer: &Answer) -> impl Iterator<Item = (&str, &TimeRa
     gaps.filter(|(_, gap)| is_first_error_gap(gap))
 }
 
-/// The possible first errors of all timelines, other than their `first_error`. Each is paired with whether the
-/// oracle finds that its request may have recovered from it.
-fn list_other_first_errors(answer: &Answer) -> Vec<(&Line, bool)> {
-    let is_candidate = |marks: &Marks| marks.possible_first_error && !marks.first_error;
-    let mut candidates = Vec::new();
-    for trace in &answer.traces {
-        let mut events = Vec::from_iter(trace.events.iter().map(|line| (line, line.get_marks())));
-        let shared_marks = trace.shared_events.iter().map(|shared| &shared.marks);
-        if !(events.iter().map(|(_, marks)| marks).chain(shared_marks)).any(is_candidate) {
-            continue;
-        }
-        for shared in &trace.shared_events {
-            // The check of the timeline reports an unknown `id` or an invalid `index`.
-            let mut lines = answer.traces.iter().flat_map(|trace| &trace.events);
-            if let Some(line) = lines.find(|line| line.id == shared.id) {
-                events.insert(shared.index.min(events.len()), (line, shared.marks));
-            }
-        }
-        let recoveries = Recoveries {
-            events,
-            spans: &trace.spans,
-        };
-        let recovered = recoveries.list_possible();
-        for (index, (line, marks)) in recoveries.events.iter().enumerate() {
-            if is_candidate(marks) {
-                candidates.push((*line, recovered.contains(&index)));
-            }
-        }
-    }
-    candidates
-}
-
-/// With `--by first_error`, each of those gaps needs an error that another service's error may follow in its trace.
+/// With `--by first_error`, each of those gaps needs an error that may precede another of its trace, or that follows one
+/// that the request may have recovered from.
 pub fn check_grouped_first_error_gaps(case: &Case<'_>, answer: &Answer) -> Result<()> {
     let mut gaps = Vec::from_iter(list_first_error_gaps(answer));
     if gaps.is_empty() || !is_grouped_by_first_error(&case.query) {
@@ -68,18 +37,33 @@ pub fn check_grouped_first_error_gaps(case: &Case<'_>, answer: &Answer) -> Resul
     case.source
         .visit_traces(&case.query, &HashSet::new(), &mut |batch| {
             for trace in group_traces(&batch, &case.query, &case.claims) {
-                let errors = Vec::from_iter(trace.members.iter().filter_map(|member| {
-                    Some((
-                        member.event.occurrence,
-                        &member.event.error.as_ref()?.service,
-                    ))
-                }));
-                for (error, service) in &errors {
-                    let has_later_failure = errors.iter().any(|(other, other_service)| {
-                        other_service != service
-                            && may_follow(other, error, &case.query, &case.timing)
+                let events = || trace.members.iter().map(|member| member.event);
+                let errors = Vec::from_iter(events().filter(|event| event.error.is_some()));
+                let follows = |event: &KnownEvent, other: &KnownEvent| {
+                    may_follow(
+                        &event.occurrence,
+                        &other.occurrence,
+                        &case.query,
+                        &case.timing,
+                    )
+                };
+                let may_be_recovered = |error: &KnownEvent| {
+                    events().any(|event| event.may_show_progress && follows(event, error))
+                };
+                for event in &errors {
+                    let error = event.occurrence;
+                    let mut others = errors
+                        .iter()
+                        .filter(|it| it.get_position() != event.get_position());
+                    let has_alternative = others.any(|other| {
+                        let is_concurrent = follows(other, event) && follows(event, other);
+                        let is_undated = error.resolution.max(other.occurrence.resolution) > SECOND;
+                        is_concurrent
+                            || is_undated
+                            || may_be_recovered(event)
+                            || may_be_recovered(other)
                     });
-                    if has_later_failure {
+                    if has_alternative {
                         gaps.retain(|(node, gap)| {
                             *node != nodes[error.node as usize] || !gap.contains(error.time)
                         });
@@ -112,16 +96,8 @@ impl Answer {
     }
 }
 
-/// `answer` without those gaps, which only `--by first_error` may have: see [`check_grouped_first_error_gaps`]. Each
-/// further possible first error of a timeline needs a possible recovery.
+/// `answer` without those gaps, which only `--by first_error` may have: see [`check_grouped_first_error_gaps`].
 pub fn remove_first_error_gaps<'a>(query: &Query, answer: &'a Answer) -> Result<Cow<'a, Answer>> {
-    for (line, may_be_recovered) in list_other_first_errors(answer) {
-        require!(
-            may_be_recovered,
-            Coverage,
-            "no request may have recovered from the possible first error {line:?}"
-        );
-    }
     let mut decided = Cow::Borrowed(answer);
     for (index, node) in answer.summary.coverage.nodes.iter().enumerate() {
         for gap in node.gaps.iter().filter(|gap| is_first_error_gap(gap)) {
