@@ -42,6 +42,21 @@ const NODES_PER_STRAGGLER: usize = 4;
 /// Only a node with a range gives a sample, so the estimate waits this long for the others.
 const MAX_ESTIMATE_DELAY: Duration = Duration::from_secs(1);
 
+/// Each range of [`Volume::list_ranges`] is this many times as long as the one before.
+const RANGE_GROWTH_FACTOR: f64 = 6.0;
+/// The first of them has at most the tuples and source tuples of a broad pattern divided by this.
+const FIRST_RANGE_DIVISOR: f64 = 4.0;
+/// Its share of the window is at most this, so that a join that is not broad has shorter ranges too.
+const MAX_FIRST_SHARE: f64 = 0.01;
+
+/// The end of a window.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct WindowEnd {
+    pub since: Micros,
+    /// Of the window's tuples, if those are spread evenly.
+    pub share: f64,
+}
+
 /// What the passes of a pattern query have shown so far.
 #[derive(Clone, Copy, Default)]
 pub(super) struct EarlyRevisions {
@@ -49,6 +64,10 @@ pub(super) struct EarlyRevisions {
     /// The start of the newest range, once a revision has covered it.
     pub frontier: Option<Micros>,
     pub estimate: Option<Estimate>,
+    /// What a join of the whole window is expected to take, from the last join of a part of it.
+    pub whole_join_duration: Option<Duration>,
+    /// A pass has joined the whole window of most nodes.
+    pub has_whole_join: bool,
     /// The nodes that gave no sample.
     pub unsampled_node_count: usize,
 }
@@ -219,6 +238,30 @@ impl Volume {
         let usual_bits = (excess.log2().ceil() as u8).max(TraceSample::STORED.bits);
         let bits = (overrides.sample_bits.unwrap_or(usual_bits)).min(TraceSample::MAX_BITS);
         (TraceSample { bits }, self.tuple_count as u64 >> bits)
+    }
+
+    /// Ends of the window that a join falls back to at a limit, the shortest first.
+    pub fn list_ranges(&self) -> Vec<WindowEnd> {
+        let Some(extent) = self.extent else {
+            return Vec::new();
+        };
+        let mut excess = self.tuple_count / self.broad_count;
+        if self.reads_spans {
+            excess = excess.max(self.source_count / BROAD_SPAN_SOURCE_COUNT);
+        }
+        let max_first_share = MAX_FIRST_SHARE.min(1.0 / (excess * FIRST_RANGE_DIVISOR));
+        let length = extent.until as f64 - extent.since as f64;
+        let (mut ranges, mut share) = (Vec::new(), 1.0);
+        while share > max_first_share
+            && length * share / RANGE_GROWTH_FACTOR >= MIN_NEWEST_LENGTH as f64
+        {
+            share /= RANGE_GROWTH_FACTOR;
+            let since = extent.until - (length * share) as Micros;
+            ranges.insert(0, WindowEnd { since, share });
+        }
+        // The nodes that still scan have counted no more than that.
+        ranges.retain(|range| Some(range.since) > self.frontier);
+        ranges
     }
 
     /// `None` if the pass should cover all that the nodes have counted. `is_long` is from [`is_long_window`].

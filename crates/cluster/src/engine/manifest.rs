@@ -37,7 +37,7 @@ pub(super) struct Manifest {
     roster_gaps: RosterGaps,
     /// The nodes of each notice.
     notices: BTreeMap<String, BTreeSet<NodeIndex>>,
-    /// Later than the request's if a budget moved it.
+    /// Later than the request's if a limit moved it.
     covered_since: Micros,
     is_count_frozen: bool,
     /// See [`Manifest::freeze_certainty`].
@@ -436,8 +436,14 @@ impl Manifest {
         }
     }
 
+    /// Makes the pass stand for the matches from `since` on. The window before that is a `budget` gap, whatever the
+    /// limit was: unlike the gap before a frontier, it leaves the lookback and the margin read.
     pub fn move_since(&mut self, since: Micros) {
         self.covered_since = since;
+    }
+
+    pub fn get_covered_since(&self) -> Micros {
+        self.covered_since
     }
 
     /// Leaves the events before `time` of every counted node out of the pass, for `reason`. It replaces an earlier call.

@@ -155,6 +155,15 @@ impl<'a> Context<'a> {
                 .is_some_and(|deadline| deadline <= Instant::now())
     }
 
+    /// The time until the query is due. For an export, that is its timeout.
+    pub fn get_remaining_time(&self) -> Duration {
+        match self.deadline {
+            _ if self.is_due() => Duration::ZERO,
+            Some(deadline) => deadline.duration_since(Instant::now()),
+            None => to_duration(self.session.get_request().options.timeout),
+        }
+    }
+
     pub async fn wait_until_due(&self) {
         match self.deadline {
             Some(deadline) => {

@@ -48,6 +48,8 @@ const MIN_TUPLES_FOR_SOURCE_CALL: u64 = 40_000;
 const MAX_OWNER_IDS: u64 = 250_000;
 /// Linking one trace from the log takes about as long as linking this many IDs from the index.
 const MIN_IDS_PER_LINK_SOURCE: u64 = 20;
+/// The coordinator holds the links of this many traces, at about 150 bytes each.
+const MAX_LINKED_SOURCE_TUPLES: u64 = 500_000;
 const FILTER_BYTES_PER_ID: f64 = 1.2;
 /// A filter must be this much smaller than a node's other tuples, which pays if at most a fifth of them pass.
 const MIN_SAVING_FACTOR: f64 = 1.25;
@@ -401,12 +403,17 @@ pub(super) fn should_link_from_source(
 ) -> bool {
     let ids_per_source = (node_count as u64 / 2).max(MIN_IDS_PER_LINK_SOURCE);
     let is_cheaper = id_count > MAX_COORDINATOR_IDS && source_count <= id_count / ids_per_source;
-    source_count <= MAX_SOURCE_TUPLES
-        && match overrides.semi_join {
-            Some(SemiJoin::SortedSet) => true,
-            Some(SemiJoin::Off) => false,
-            _ => is_cheaper || is_over_limit,
-        }
+    match overrides.semi_join {
+        Some(SemiJoin::Off) => false,
+        _ if is_over_limit && is_source_rare(source_count, id_count) => true,
+        Some(SemiJoin::SortedSet) => source_count <= MAX_SOURCE_TUPLES,
+        _ => source_count <= MAX_SOURCE_TUPLES && (is_cheaper || is_over_limit),
+    }
+}
+
+/// Whether to link only the traces of `source_count` tuples if `id_count` IDs do not fit the memory that is free.
+pub(super) fn is_source_rare(source_count: u64, id_count: u64) -> bool {
+    source_count <= MAX_LINKED_SOURCE_TUPLES.min(id_count / 4)
 }
 
 /// `None` makes the coordinator link all `id_count` IDs.

@@ -9,13 +9,13 @@ use insitu_query::time::Window;
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 
 /// With one link.
 pub(super) const BYTES_PER_ID: usize = SortedIds::BYTES_PER_ID + LinkGraph::MAX_BYTES_PER_LINK;
 /// This many are not charged, so that a broad query cannot make a narrow one fail.
 pub(super) const UNCHARGED_ID_COUNT: usize = 2_048;
+/// The most IDs that a node links for one selection.
+pub(crate) const MAX_NODE_IDS: usize = 2_000_000;
 /// Up to this many IDs without the key, the coordinator links them all, and a later pass may rely on the node having
 /// those links. The links of more IDs are *large*: only the latest pass uses them.
 pub(crate) const MAX_COORDINATOR_IDS: u64 = 250_000;
@@ -27,10 +27,8 @@ pub(crate) struct LinkState {
     /// The owners' pulls wait here, and not on a thread each, while the first one packs the links.
     pub packing: tokio::sync::Mutex<()>,
     pub(super) packs: Mutex<Vec<LinkPacks>>,
-    /// For the next list of IDs.
+    /// For the next list of IDs, or set of links without one.
     pub(super) awaited_memory: Mutex<Option<Reservation>>,
-    /// How much of the budget this query holds, without `awaited_memory`.
-    pub(super) query_bytes: Arc<AtomicU64>,
 }
 
 /// This node's links of one rank.
@@ -64,8 +62,6 @@ pub(super) struct ReservedGraph {
 pub(super) struct LinkMemory {
     pub(super) reservation: Reservation,
     pub(super) byte_count: usize,
-    /// The sum of all parts that this query has.
-    pub(super) query_bytes: Arc<AtomicU64>,
 }
 
 /// The tuples without the key of one selection.
@@ -89,25 +85,12 @@ impl LinkMemory {
             .reservation
             .try_resize_borrowing(get_charged_bytes(byte_count));
         if is_resized {
-            self.set_size(byte_count);
+            self.byte_count = byte_count;
         }
         is_resized
     }
 
-    pub fn set_size(&mut self, byte_count: usize) {
-        let [old_bytes, new_bytes] = [self.byte_count, byte_count].map(get_charged_bytes);
-        self.query_bytes.fetch_add(new_bytes, Relaxed);
-        self.query_bytes.fetch_sub(old_bytes, Relaxed);
-        self.byte_count = byte_count;
-    }
-
     pub fn get_size_bytes(&self) -> usize {
         self.byte_count
-    }
-}
-
-impl Drop for LinkMemory {
-    fn drop(&mut self) {
-        self.set_size(0);
     }
 }

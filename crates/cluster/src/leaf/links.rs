@@ -94,7 +94,7 @@ impl Leaf {
     pub fn add_links(
         &self,
         (id, range): (u64, Window),
-        ids: &ReservedIds,
+        ids: Option<&ReservedIds>,
         partition: IdPartition,
         links: Vec<Link>,
     ) -> Result<(), GapReason> {
@@ -103,9 +103,9 @@ impl Leaf {
         let mut set = match index {
             Some(index) => sets.remove(index),
             None => {
-                let link_count = match partition.count {
-                    1 => links.len(),
-                    _ => ids.tuples.id_count.min(ids.max_count) as usize,
+                let link_count = match ids.filter(|_| partition.count > 1) {
+                    Some(ids) => ids.tuples.id_count.min(ids.max_count) as usize,
+                    None => links.len(),
                 };
                 let is_large = partition.count > 1 && link_count as u64 > MAX_COORDINATOR_IDS;
                 if is_large {
@@ -116,8 +116,8 @@ impl Leaf {
                     sets.retain(|set| !set.is_large);
                     self.drop_selections(|selection| selection.has_large_graph());
                 }
-                let memory = ids.link_memory.lock().take();
-                let memory = memory.unwrap_or_else(|| self.create_link_memory());
+                let memory = ids.and_then(|ids| ids.link_memory.lock().take());
+                let memory = memory.unwrap_or_else(|| self.take_awaited_memory());
                 LinkSet {
                     id,
                     range,
@@ -179,6 +179,14 @@ impl Leaf {
     pub(super) fn drop_large_links(&self) {
         self.links.sets.lock().retain(|set| !set.is_large);
         self.drop_selections(|selection| selection.has_large_graph() || selection.has_many_ids());
+    }
+
+    /// Frees all IDs and links, so that the query can wait for their purpose.
+    pub(super) fn drop_all_links(&self) {
+        self.links.sets.lock().clear();
+        self.links.packs.lock().clear();
+        self.links.awaited_memory.lock().take();
+        self.drop_selections(|it| it.graph.is_some() || it.keyless.get().is_some());
     }
 
     /// The encoded links of this node's children of `rank` in `partition`. One read serves all partitions.

@@ -46,7 +46,7 @@ mod trace_lines;
 
 pub(crate) use call::{NodeCall, Notification};
 pub(crate) use encoding::Presence;
-pub(crate) use link_state::MAX_COORDINATOR_IDS;
+pub(crate) use link_state::{MAX_COORDINATOR_IDS, MAX_NODE_IDS};
 pub(crate) use links::IdPartition;
 pub(crate) use operator::{Operator, OutputSize, ReplyMerger, encode_task};
 pub(crate) use partition_scan::PartitionScan;

@@ -67,8 +67,6 @@ pub(crate) struct Selection {
     pub(super) graph: Option<Arc<ReservedGraph>>,
     pub(super) filter: Option<(StepMask, IdFilter)>,
     pub(super) keyless: OnceLock<ReservedIds>,
-    /// Set once a call has waited for the memory of `keyless`, so that a hedge does not wait again.
-    pub(super) memory_wait: tokio::sync::OnceCell<()>,
     pub step_counts: Vec<u64>,
     /// An upper bound.
     pub tuple_count: u64,
@@ -88,6 +86,11 @@ impl Selection {
         let runs = self.held_runs.iter().flat_map(|(runs, _)| runs);
         let tuples = runs.flat_map(|run| &run.tuples);
         tuples.filter(|tuple| tuple.origin.rank != KEY_RANK).count() as u64
+    }
+
+    /// The IDs of the tuples without the key, if a call has collected them.
+    pub fn get_keyless_tuples(&self) -> Option<&ReservedIds> {
+        self.keyless.get()
     }
 
     pub(super) fn has_large_graph(&self) -> bool {

@@ -104,7 +104,6 @@ impl Leaf {
                 .map(|id| self.get_link_graph(id, range))
                 .transpose()?,
             keyless: OnceLock::new(),
-            memory_wait: tokio::sync::OnceCell::new(),
             filter: filter.map(decode_filter).transpose()?,
             step_counts: Vec::new(),
             tuple_count: 0,

@@ -46,8 +46,12 @@ impl Operator for AddLinks {
     async fn run(self, call: NodeCall, encoded_links: Bytes) -> Result<Block, GapReason> {
         let add_links = move |operator: &Self, leaf: &Leaf, range| {
             let selection = leaf.get_selection(operator.key, range)?;
-            let held = leaf.find_keyless_tuples(&selection);
-            let listed = held.tuples.ids.as_ref().filter(|_| operator.has_listed_ids);
+            let held = match operator.has_listed_ids {
+                true => Some(leaf.find_keyless_tuples(&selection)),
+                false => selection.get_keyless_tuples(),
+            };
+            let listed = held.and_then(|held| held.tuples.ids.as_ref());
+            let listed = listed.filter(|_| operator.has_listed_ids);
             let ids = listed.map_or(Vec::new(), |ids| operator.partition.select_ids(ids));
             let links = decode_links(&encoded_links, &ids).map_err(|_| GapReason::Version)?;
             leaf.add_links((operator.link_set, range), held, operator.partition, links)?;

@@ -80,10 +80,6 @@ impl Operator for ListKeylessIds {
             let ids = operator.list_ids(leaf, &*leaf.get_selection(key, range)?);
             Ok(Vec::from_iter(ids).into())
         };
-        // The owners' pulls come after the coordinator's call, which collects the IDs.
-        if self.partition == IdPartition::ALL {
-            call.wait_for_link_memory(key).await;
-        }
         call.read_store(self, list_ids).await
     }
 

@@ -28,6 +28,7 @@ pub(crate) mod read_partition;
 pub(crate) mod read_spans;
 mod read_suffixes;
 pub(crate) mod read_tuples;
+pub(crate) mod reserve_link_memory;
 pub(crate) mod sample_trace;
 pub(crate) mod select_tuples;
 
@@ -99,6 +100,7 @@ register_operators!(
     read_spans::ReadSpans<true>,
     read_suffixes::ReadSuffixes,
     read_tuples::ReadTuples,
+    reserve_link_memory::ReserveLinkMemory,
     sample_trace::SampleTrace,
     select_tuples::SelectTuples,
 );

@@ -54,6 +54,8 @@ pub struct Logs {
     pub awaited_windows: parking_lot::Mutex<Vec<Window>>,
     /// The windows that were searched for pairs.
     pub pair_windows: parking_lot::Mutex<Vec<Window>>,
+    /// The number of pairs that were found.
+    pub found_pair_count: AtomicUsize,
     /// The number of IDs whose events were looked up.
     pub looked_up_id_count: AtomicUsize,
     /// Each snapshot that may defer its check does so.
@@ -502,7 +504,9 @@ impl LinkSnapshot for StoreSnapshot {
         {
             event.visit_ids(|ids| {
                 let pairs = Pair::list_from_ids(&fields, FINGERPRINT_SEED, ids, event.time);
-                visit(&Vec::from_iter(pairs.filter(is_requested)));
+                let pairs = Vec::from_iter(pairs.filter(is_requested));
+                self.logs.found_pair_count.fetch_add(pairs.len(), Relaxed);
+                visit(&pairs);
             });
         }
     }

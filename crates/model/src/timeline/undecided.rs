@@ -18,7 +18,7 @@ pub enum Doubt {
 }
 
 /// By the gap's detail, and then by node and path, the times of such lines.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct UndecidedLines(BTreeMap<&'static str, BTreeMap<(String, String), Window>>);
 
 impl UndecidedLines {

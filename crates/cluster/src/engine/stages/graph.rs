@@ -1,11 +1,11 @@
 //! `insitu graph`: adds up the calls in the outlines of all matches, or of a sample of them.
 
 use super::estimates::{link_for_sample, select_sample};
-use super::joins::{JoinPage, count_candidates, join_selections};
+use super::growing_ranges::join_longest_range;
+use super::joins::{JoinPage, count_candidates};
 use super::selections::{Selections, count_tuples, prepare_join};
 use super::span_matches::join_with_spans;
 use super::traces::finish_count;
-use super::tuple_budget::select_within_budget;
 use crate::engine::pass::Pass;
 use insitu_join::choose_source_steps;
 use insitu_model::graph::MAX_EXACT_TRACES;
@@ -25,12 +25,8 @@ pub(super) async fn build_graph(pass: &mut Pass<'_>) {
     let counted = count_tuples(pass, pattern).await;
     pass.manifest.require_all_nodes();
     let step_counts = counted.count_steps(pattern);
-    let (selections, page) = match join_sample(pass, pattern, &counted).await {
-        Some(joined) => joined,
-        None => {
-            let selections = select_within_budget(pass, pattern, counted).await;
-            join_selections(pass, pattern, selections).await
-        }
+    let Some((selections, page)) = join_longest_range(pass, pattern, &counted, false).await else {
+        return;
     };
     let sample = selections.key.sample;
     let page = finish_count(pass, pattern, selections, page).page;
@@ -62,8 +58,14 @@ pub(super) async fn build_graph(pass: &mut Pass<'_>) {
     pass.emit(records).await;
 }
 
+/// Whether the exact graph of a `share` of the `counted` tuples costs much less than that of all, which may be sampled.
+pub(super) fn is_cheaper_than_graph(pattern: &Pattern, counted: &Selections, share: f64) -> bool {
+    let source_count = choose_source_steps(&pattern.root, &counted.count_steps(pattern)).1;
+    source_count <= MAX_EXACT_TRACES || source_count as f64 * share <= MIN_STORED_TRACES as f64
+}
+
 /// The matches of a sample. `None` if the graph should be exact, or the tuples cannot be sampled.
-async fn join_sample(
+pub(super) async fn join_sample(
     pass: &mut Pass<'_>,
     pattern: &Pattern,
     counted: &Selections,

@@ -218,7 +218,10 @@ async fn join_page(
     for result in results {
         match result {
             Ok(result) => {
-                if result.winners.len() >= bounds.limit as usize + MAX_TIED_WINNERS {
+                // The tuples of a presence set all get one time. A page that needs theirs is joined again.
+                let is_inexact = (result.inexact_times.zip(result.winners.last()))
+                    .is_some_and(|(times, last)| times.contains(last.match_time));
+                if result.winners.len() >= bounds.limit as usize + MAX_TIED_WINNERS && !is_inexact {
                     pass.truncate("too many traces have the same match time to list them all");
                 }
                 page.add_partition(result, bounds.limit);

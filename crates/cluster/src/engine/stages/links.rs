@@ -4,12 +4,15 @@
 //! tuples, which keeps their file order. Few IDs go through the coordinator, and many through owners by hash. If a
 //! required step is rare, only the links of its traces are found.
 
+use super::link_memory::{count_ids, get_wait_end, recount_with_memory, replace_link_memory};
 use super::selections::{Selections, build_operator};
 use crate::engine::owners::ManifestChanged;
 use crate::engine::pass::Pass;
 use crate::engine::plan::{Decision, Shuffle};
-use crate::engine::planner::{MAX_SOURCE_TUPLES, plan_link_shuffle, should_link_from_source};
-use crate::leaf::{IdPartition, MAX_COORDINATOR_IDS, Operator, SelectionKey};
+use crate::engine::planner::{
+    MAX_SOURCE_TUPLES, is_source_rare, plan_link_shuffle, should_link_from_source,
+};
+use crate::leaf::{IdPartition, Operator, SelectionKey};
 use crate::operators::add_links::AddLinks;
 use crate::operators::find_links::{FindLinks, decode_link_frames};
 use crate::operators::join_partition::borrow_batches;
@@ -36,10 +39,18 @@ const FIRST_ROUND_PARENTS: usize = 1 << 9;
 /// Later rounds aim at this many links, which is half the limit of a node's reply.
 const LINKS_PER_ROUND: usize = 1 << 17;
 const MAX_ROUND_GROWTH_FACTOR: usize = 8;
-/// That search is given up at the first constant, or past this many links.
+/// A search from a source step is given up past this many links.
 const MAX_SOURCE_LINKS: usize = 1 << 20;
 /// Once the links have exceeded the limit of a round, the owners are planned for this many.
 const FALLBACK_LINK_COUNT: u64 = 4_000_000;
+
+/// What the links of a source step's traces are needed for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SourceSearch {
+    Links,
+    /// The search is given up at the first one.
+    Constants,
+}
 
 /// What the link rounds of a pass have found.
 #[derive(Clone, Default)]
@@ -90,8 +101,13 @@ pub(super) async fn link_tuples(
     if (selections.by_node.values()).any(|tuples| tuples.keyless_ranks & !key_ranks != 0) {
         pass.manifest.require_all_nodes();
     }
-    let lists = count_ids(pass, selections, child_ranks).await;
-    let id_count = lists.iter().map(|list| list.count).sum();
+    let mut lists = count_ids(pass, selections, child_ranks).await;
+    let sum_ids = |lists: &[KeylessIds]| lists.iter().map(|list| list.count).sum();
+    let can_read_source = selections.can_read_steps(source_steps);
+    if !(can_read_source && is_source_rare(source_count, sum_ids(&lists))) {
+        lists = recount_with_memory(pass, selections, child_ranks, lists).await;
+    }
+    let id_count = sum_ids(&lists);
     let excess_factor = (lists.iter().filter(|list| list.count > list.max_count))
         .map(|list| list.count as f64 / list.max_count.max(1) as f64)
         .reduce(f64::max);
@@ -102,7 +118,7 @@ pub(super) async fn link_tuples(
     let node_count = pass.manifest.list_live_nodes().len();
     let overrides = &pass.request.options.plan;
     let is_over_limit = excess_factor.is_some();
-    let is_from_source = selections.can_read_steps(source_steps)
+    let is_from_source = can_read_source
         && should_link_from_source(overrides, source_count, id_count, node_count, is_over_limit);
     if is_over_limit && !is_from_source {
         selections.links.excess_factor = excess_factor;
@@ -122,7 +138,7 @@ pub(super) async fn link_tuples(
             id_count,
             source_count,
         });
-        link_from_source(pass, selections, &nodes, source_steps).await
+        link_from_source(pass, selections, &lists, source_steps).await
     } else {
         let shuffle = plan_link_shuffle(overrides, id_count, node_count);
         pass.summary.decisions.push(Decision::Link {
@@ -154,7 +170,9 @@ pub(super) async fn link_tuples(
     {
         pass.report_constant();
     }
-    if let Err(reason) = result {
+    if result == Err(GapReason::Budget) && is_over_limit {
+        selections.links.excess_factor = excess_factor;
+    } else if let Err(reason) = result {
         nodes
             .into_iter()
             .for_each(|node| pass.manifest.remove_node(node, reason));
@@ -171,7 +189,7 @@ async fn may_match_have_constant(
     for &steps in sources {
         unlinked.retain_counted(&pass.manifest);
         pass.manifest.deferred_constant = Some(false);
-        let search = find_source_links(pass, &mut unlinked, steps, FIRST_ROUND_PARENTS).await;
+        let search = find_source_links(pass, &mut unlinked, steps, SourceSearch::Constants).await;
         if pass.manifest.deferred_constant.take() == Some(false) && search.is_ok() {
             return false;
         }
@@ -180,31 +198,6 @@ async fn may_match_have_constant(
         }
     }
     true
-}
-
-/// The lists of the nodes whose tuples a pair may link, in the order of the nodes. Short ones have their IDs.
-async fn count_ids(
-    pass: &mut Pass<'_>,
-    selections: &Selections,
-    child_ranks: RankMask,
-) -> Vec<KeylessIds> {
-    let linked =
-        (selections.by_node.values()).filter(|tuples| tuples.keyless_ranks & child_ranks != 0);
-    let (inline, remote): (Vec<_>, Vec<_>) =
-        linked.partition(|tuples| tuples.keyless_ids.is_some());
-    let operator = ListKeylessIds {
-        partition: IdPartition::ALL,
-        max_count: MAX_COORDINATOR_IDS / remote.len().next_power_of_two() as u64,
-    };
-    let targets = remote.into_iter().map(|tuples| (tuples.node, tuples.key));
-    let mut lists = pass.gather(operator, Vec::from_iter(targets)).await.output;
-    lists.extend(
-        inline
-            .into_iter()
-            .filter_map(|tuples| tuples.keyless_ids.clone()),
-    );
-    lists.sort_by_key(|list| list.node);
-    lists
 }
 
 /// The times of the tuples to link. A 64-bit ID is linked to a 128-bit ID at any distance, so it needs the whole window.
@@ -245,29 +238,38 @@ async fn link_on_coordinator(
     Ok(())
 }
 
-/// Gives each of `nodes` all links of the traces that have one of `source_steps`. A tuple of another trace may then
+/// Gives each node of `lists` all links of the traces that have one of `source_steps`. A tuple of another trace may then
 /// keep its own ID or be dropped, which changes no match.
 async fn link_from_source(
     pass: &mut Pass<'_>,
     selections: &mut Selections,
-    nodes: &[NodeIndex],
+    lists: &[KeylessIds],
     source_steps: StepMask,
 ) -> Result<(), GapReason> {
-    let graph = find_source_links(pass, selections, source_steps, usize::MAX).await?;
-    let encoded = Bytes::from(encode_links(graph.list_links().collect(), &[]));
-    let arguments = nodes.iter().map(|&node| (node, encoded.clone())).collect();
+    let graph = find_source_links(pass, selections, source_steps, SourceSearch::Links).await?;
+    let links = Vec::from_iter(graph.list_links());
+    // A node that could not list its IDs holds no memory for their links.
+    let unlisted = lists.iter().filter(|list| list.count > list.max_count);
+    let id_counts = Vec::from_iter(unlisted.map(|list| (list.node, links.len() as u64)));
+    if !id_counts.is_empty() {
+        replace_link_memory(pass, id_counts, get_wait_end(pass)).await;
+    }
+    let encoded = Bytes::from(encode_links(links, &[]));
+    let arguments = lists
+        .iter()
+        .map(|list| (list.node, encoded.clone()))
+        .collect();
     selections.links.is_from_source = true;
     send_links(pass, selections, arguments, graph).await;
     Ok(())
 }
 
-/// All links of the traces that have one of `source_steps`. The first round of each rank asks for the children of at
-/// most `first_parent_count` IDs.
+/// All links of the traces that have one of `source_steps`.
 async fn find_source_links(
     pass: &mut Pass<'_>,
     selections: &mut Selections,
     source_steps: StepMask,
-    first_parent_count: usize,
+    purpose: SourceSearch,
 ) -> Result<LinkGraph, GapReason> {
     let sources =
         (selections.by_node.values()).filter(|tuples| tuples.count_step_tuples(source_steps) > 0);
@@ -319,6 +321,10 @@ async fn find_source_links(
     let seed = pass.session.inventory.fingerprint_seed;
     let mut search = ChildSearch::new(fields, seed, ids, graph, pass.manifest.get_id_presence());
     let mut link_count = 0;
+    let first_parent_count = match purpose {
+        SourceSearch::Links => LINKS_PER_ROUND,
+        SourceSearch::Constants => FIRST_ROUND_PARENTS,
+    };
     while let Some(request) = search.take_request() {
         let (mut next_request, mut parent_count) = (Some(request), first_parent_count);
         while let Some(mut request) = next_request {
@@ -328,7 +334,12 @@ async fn find_source_links(
             link_count += reply.links.len();
             if next_request.is_some() {
                 let has_constant = pass.manifest.deferred_constant == Some(true);
-                if has_constant || link_count > MAX_SOURCE_LINKS || pass.context.is_due() {
+                if pass.context.is_due() {
+                    return Err(GapReason::Deadline);
+                }
+                if has_constant && purpose == SourceSearch::Constants
+                    || link_count > MAX_SOURCE_LINKS
+                {
                     return Err(GapReason::Budget);
                 }
                 // The parents are ordered by hash, so each round is a sample of the rest.

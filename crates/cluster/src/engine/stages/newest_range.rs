@@ -1,84 +1,48 @@
 //! The early revisions of a broad pattern, which cover only the end of the window.
 
 use super::estimates::estimate_count;
+use super::growing_ranges::{abandon_join, join_longest_range, measure_share, wait_for_late_join};
 use super::joins::{JoinPage, join_selections};
 use super::selections::{Selections, prepare_join, select_from_nodes};
-use super::tuple_budget::select_within_budget;
 use crate::engine::broad::{EarlyRevisions, EarlyStep, RangeSearch};
 use crate::engine::cut::CutRule;
 use crate::engine::pass::Pass;
 use crate::engine::plan::Decision;
-use crate::leaf::Reply;
-use futures::future::join;
 use insitu_model::coverage::GapReason;
 use insitu_protocol::runtime::run_until;
 use insitu_protocol::timeouts::LATE_JOIN_TIMEOUT;
 use insitu_query::Micros;
 use insitu_query::pattern::Pattern;
+use tokio::time::Instant;
 
 /// Joins the `counted` tuples of the first round, or only those of the newest range. All older ranges are then pending.
-/// If that has not ended [`LATE_JOIN_TIMEOUT`] after the deadline, the pass covers none of the nodes that have tuples.
 pub(super) async fn join_counted(
     pass: &mut Pass<'_>,
     pattern: &Pattern,
     counted: Selections,
 ) -> (Selections, JoinPage) {
-    let (context, key) = (pass.context, counted.key);
-    let nodes = Vec::from_iter(counted.by_node.keys().copied());
-    let end = join(
-        context.wait_past_due_time(LATE_JOIN_TIMEOUT),
-        context.wait_until_overdue(),
-    );
-    if let Some(joined) = run_until(join_any_range(pass, pattern, counted), end).await {
+    let context = pass.context;
+    let wait_until_late = || wait_for_late_join(context, LATE_JOIN_TIMEOUT);
+    match run_until(join_early_range(pass, pattern, &counted), wait_until_late()).await {
+        Some(Some(joined)) => return joined,
+        Some(None) => {}
+        None => return abandon_join(pass, &counted),
+    }
+    let frontier = context.early_revisions.lock().frontier;
+    let is_too_late =
+        frontier.is_some() && context.is_due() && counted.measure_volume(pass, pattern).is_broad();
+    if !is_too_late
+        && let Some(joined) = join_longest_range(pass, pattern, &counted, frontier.is_some()).await
+    {
         return joined;
     }
-    (nodes.into_iter()).for_each(|node| pass.manifest.remove_node(node, GapReason::Deadline));
-    pass.truncate_for(GapReason::Deadline);
-    let page = JoinPage {
-        has_failed_partition: true,
-        ..JoinPage::default()
+    // The last revision covers the newest range again.
+    let join = async {
+        let selections = select_range(pass, &counted, frontier?).await;
+        Some(join_range(pass, pattern, selections).await)
     };
-    (Selections::new(key, Reply::default(), &pass.manifest), page)
-}
-
-async fn join_any_range(
-    pass: &mut Pass<'_>,
-    pattern: &Pattern,
-    counted: Selections,
-) -> (Selections, JoinPage) {
-    if let Some(joined) = join_early_range(pass, pattern, &counted).await {
-        return joined;
-    }
-    let frontier = pass.context.early_revisions.lock().frontier;
-    let Some(frontier) = frontier else {
-        return join_whole_window(pass, pattern, counted).await;
-    };
-    // A join that the deadline cuts has no result, so the last revision then covers the newest range again.
-    if !(pass.context.is_due() && counted.measure_volume(pass, pattern).is_broad()) {
-        let manifest = pass.manifest.clone();
-        let end = pass.context.wait_until_overdue();
-        let joined = run_until(join_whole_window(pass, pattern, counted.clone()), end).await;
-        let has_lost_node = pass.manifest.list_live_nodes() != manifest.list_live_nodes();
-        if let Some((selections, page)) = joined
-            && !(pass.context.is_due() && (page.has_failed_partition || has_lost_node))
-        {
-            return (selections, page);
-        }
-        pass.manifest = manifest;
-        pass.held_links = None;
-        pass.summary.truncation = None;
-    }
-    let selections = select_range(pass, &counted, frontier).await;
-    join_range(pass, pattern, selections).await
-}
-
-async fn join_whole_window(
-    pass: &mut Pass<'_>,
-    pattern: &Pattern,
-    counted: Selections,
-) -> (Selections, JoinPage) {
-    let selections = select_within_budget(pass, pattern, counted).await;
-    join_selections(pass, pattern, selections).await
+    let joined = run_until(join, wait_until_late()).await.flatten();
+    joined.unwrap_or_else(|| abandon_join(pass, &counted))
 }
 
 /// `None` unless the pass should be an early revision.
@@ -130,13 +94,15 @@ async fn search_range(
     mut search: RangeSearch,
 ) -> (Micros, (Selections, JoinPage)) {
     loop {
-        let frontier = search.get_frontier();
+        let (frontier, started) = (search.get_frontier(), Instant::now());
         let selections = select_range(pass, counted, frontier).await;
         let tuple_count = selections.count_tuples();
         if search.shrink_range(tuple_count) {
             continue;
         }
         let (selections, page) = join_range(pass, pattern, selections).await;
+        let duration = (started.elapsed()).div_f64(measure_share(pattern, counted, &selections));
+        pass.context.early_revisions.lock().whole_join_duration = Some(duration);
         let match_count: u64 = page.result.match_counts.iter().sum();
         if match_count >= pass.get_remaining_count() || !search.grow_range(tuple_count) {
             return (frontier, (selections, page));

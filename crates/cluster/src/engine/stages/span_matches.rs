@@ -1,12 +1,14 @@
 //! The join of a query that needs spans: the tuples give candidates, and the outline of each decides it.
 
 use super::first_errors::find_huge_first_error;
+use super::growing_ranges::JoinState;
 use super::joins::{JoinPage, join_tuples};
 use super::selections::Selections;
 use super::span_pages::{SpanPages, report_undecided_times};
 use crate::engine::manifest::Manifest;
 use crate::engine::pass::Pass;
-use insitu_join::outlines::TraceResult;
+use insitu_join::links::LinkGraph;
+use insitu_join::outlines::{OutlineResults, TraceResult};
 use insitu_join::{JoinResult, Verdict, Winner};
 use insitu_memory::Purpose;
 use insitu_model::aggregate::GroupBy;
@@ -17,6 +19,7 @@ use insitu_protocol::NodeIndex;
 use insitu_protocol::runtime::run_until;
 use insitu_query::Micros;
 use insitu_query::time::Window;
+use std::cmp::Reverse;
 
 /// Fewer candidates take no more memory than the winners of any join.
 const MAX_UNRESERVED_CANDIDATES: u64 = 50_000;
@@ -131,27 +134,33 @@ async fn decide_candidates(
     let (key, graph) = (selections.key, &selections.links.graph);
     let weight = key.sample.map_or(1, |sample| 1 << sample.bits);
     let mut pages = SpanPages::new(pass, candidates.len(), key.since, graph, weight);
-    let (mut next, mut match_count, mut last_time) = (0, 0, None);
+    // The finished part is the end of the window, whatever the result's order.
+    candidates.sort_by_key(|candidate| Reverse(candidate.match_time));
+    let (mut next, mut match_count) = (0, 0);
     let (mut undecided, mut skipped_count) = (Vec::new(), 0);
     while let Some(first) = candidates.get(next) {
-        // A range of time has all its ties.
-        if last_time > Some(first.match_time) && !pass.may_start_page() {
-            pass.manifest.freeze_certainty();
-            pass.manifest.move_since(first.match_time + 1);
-            break;
-        }
-        let traces = candidates[next..].iter().map(|it| it.fingerprint);
-        let results = pages.evaluate_round::<false>(pass, traces).await?;
-        if describe_evidence(&pass.manifest) != *evidence {
-            return Ok(false);
-        }
-        let is_covered = !pass.manifest.has_tuple_gaps();
-        for mut trace in results.traces {
-            let candidate = candidates[next];
-            (next, last_time) = (next + 1, Some(candidate.match_time));
-            if trace.is_skipped && spec.needs_first_error {
-                trace.group = find_huge_first_error(pass, candidate.fingerprint, graph).await?;
+        let state = JoinState::capture(pass);
+        let results = match next > 0 && pass.context.is_due() {
+            true => Err(GapReason::Deadline),
+            false => evaluate_newest(pass, &mut pages, &candidates[next..], graph, evidence).await,
+        };
+        let results = match results {
+            Ok(Some(results)) => results,
+            Ok(None) if next == 0 || !pass.context.is_due() => return Ok(false),
+            Err(reason) if next == 0 => return Err(reason),
+            unfinished => {
+                let reason = unfinished.err().unwrap_or(GapReason::Deadline);
+                state.restore(pass);
+                pass.manifest.freeze_certainty();
+                pass.manifest.move_since(first.match_time + 1);
+                pass.truncate_for(reason);
+                break;
             }
+        };
+        let is_covered = !pass.manifest.has_tuple_gaps();
+        for trace in results.traces {
+            let candidate = candidates[next];
+            next += 1;
             skipped_count += u64::from(trace.is_skipped);
             if let Some(winner) = add_match(pass, &mut page.result, (candidate, trace), is_covered)
             {
@@ -189,6 +198,41 @@ async fn decide_candidates(
     let limit = options.limit.filter(|_| options.analysis.is_none());
     (page.result).truncate_winners(limit.map_or(usize::MAX, |limit| limit as usize));
     Ok(true)
+}
+
+/// The results of a prefix of `candidates` that has all ties of its match times. `None` if `evidence` has changed meanwhile.
+async fn evaluate_newest(
+    pass: &mut Pass<'_>,
+    pages: &mut SpanPages<'_>,
+    candidates: &[Winner],
+    graph: &LinkGraph,
+    evidence: &Evidence,
+) -> Result<Option<OutlineResults>, GapReason> {
+    let needs_first_error = pass.session.leaf.statement.outlines.needs_first_error;
+    let count_newer = |length: usize| match candidates.get(length) {
+        Some(next) => candidates.partition_point(|it| it.match_time > next.match_time),
+        None => candidates.len(),
+    };
+    let mut results = OutlineResults::default();
+    while let start = results.traces.len()
+        && (start == 0 || count_newer(start) < start)
+    {
+        let max_end = start + pages.get_round_length(pass, candidates.len() - start);
+        let end = Some(count_newer(max_end)).filter(|&end| end > start);
+        let round = &candidates[start..end.unwrap_or(max_end)];
+        let traces = round.iter().map(|it| it.fingerprint);
+        let mut evaluated = pages.evaluate_round::<false>(pass, traces).await?;
+        for (trace, candidate) in evaluated.traces.iter_mut().zip(round) {
+            if trace.is_skipped && needs_first_error {
+                trace.group = find_huge_first_error(pass, candidate.fingerprint, graph).await?;
+            }
+        }
+        if describe_evidence(&pass.manifest) != *evidence {
+            return Ok(None);
+        }
+        results.append(evaluated);
+    }
+    Ok(Some(results))
 }
 
 /// Counts `candidate` in `result` and returns it, if its outline shows a match.

@@ -18,6 +18,7 @@ use insitu_join::outlines::{OutlineResults, TraceResult, UndecidedTimes};
 use insitu_model::coverage::GapReason;
 use insitu_protocol::runtime::run_until;
 use insitu_query::Micros;
+use tokio::time::Instant;
 
 /// About 400,000 events.
 const PAGE_BYTES: u64 = 8 << 20;
@@ -29,6 +30,8 @@ const FIRST_PAGE_TRACES: usize = 2_000;
 const MAX_PAGE_TRACES: usize = 16_000;
 /// Each owner has every node read at once.
 const MAX_OWNERS: usize = 16;
+/// The remaining time does not shorten a round below this, since each round has a fixed cost.
+const MIN_TIMED_TRACES: usize = 500;
 /// The linked IDs of one round, which take about 300 bytes each on the coordinator.
 const MAX_ROUND_MEMBERS: usize = 1 << 17;
 /// A round whose encoded links exceed this is repeated with fewer traces. It holds 1.5 times [`MAX_ROUND_MEMBERS`].
@@ -47,6 +50,8 @@ pub(super) struct SpanPages<'a> {
     page_length: usize,
     /// The traces whose linked IDs are expected to fit a round.
     max_round_length: usize,
+    /// In the last round.
+    seconds_per_trace: Option<f64>,
     /// See [`ReadSpans::reads_all_evidence`].
     reads_all_evidence: bool,
 }
@@ -68,8 +73,30 @@ impl<'a> SpanPages<'a> {
             weight,
             page_length: FIRST_PAGE_TRACES.div_ceil(pass.get_page_divisor()),
             max_round_length: MAX_OWNERS * MAX_PAGE_TRACES,
+            seconds_per_trace: None,
             reads_all_evidence: false,
         }
+    }
+
+    fn choose_owner_count(&self, pass: &Pass<'_>, trace_count: usize) -> usize {
+        let owner_count = pass.request.options.plan.owner_count.map_or_else(
+            || (trace_count.div_ceil(self.page_length)).min(pass.manifest.list_live_nodes().len()),
+            |count| count as usize,
+        );
+        owner_count.clamp(1, MAX_OWNERS)
+    }
+
+    /// The most of `trace_count` traces that the next round takes. The deadline discards a round that it cuts, so one is
+    /// expected to take at most half of the remaining time.
+    pub fn get_round_length(&self, pass: &Pass<'_>, trace_count: usize) -> usize {
+        let max_seconds = pass.context.get_remaining_time().as_secs_f64() / 2.0;
+        let timely_length = (self.seconds_per_trace).map_or(usize::MAX, |seconds| {
+            ((max_seconds / seconds) as usize).max(MIN_TIMED_TRACES)
+        });
+        (self.choose_owner_count(pass, trace_count) * self.page_length)
+            .min(self.max_round_length)
+            .min(timely_length)
+            .min(trace_count)
     }
 
     /// Evaluates a prefix of `traces`, which is empty if the round has to be repeated.
@@ -78,6 +105,7 @@ impl<'a> SpanPages<'a> {
         pass: &mut Pass<'_>,
         traces: impl ExactSizeIterator<Item = u64> + Clone,
     ) -> Result<OutlineResults, GapReason> {
+        let started = Instant::now();
         let mut results = (self.evaluate_pages::<IS_AFTER_COUNT>(pass, traces.clone())).await?;
         let mut undecided = Vec::from_iter(
             traces
@@ -100,6 +128,10 @@ impl<'a> SpanPages<'a> {
         }
         // Two reads of over half of the traces cost more than one read with all evidence.
         self.reads_all_evidence = was_reading_all || undecided.len() * 2 > results.traces.len();
+        if !results.traces.is_empty() && !started.elapsed().is_zero() {
+            self.seconds_per_trace =
+                Some(started.elapsed().as_secs_f64() / results.traces.len() as f64);
+        }
         Ok(results)
     }
 
@@ -109,13 +141,8 @@ impl<'a> SpanPages<'a> {
         pass: &mut Pass<'_>,
         traces: impl ExactSizeIterator<Item = u64>,
     ) -> Result<OutlineResults, GapReason> {
-        let forced_count = pass.request.options.plan.owner_count;
-        let owner_count = forced_count.map_or_else(
-            || (traces.len().div_ceil(self.page_length)).min(pass.manifest.list_live_nodes().len()),
-            |count| count as usize,
-        );
-        let owner_count = owner_count.clamp(1, MAX_OWNERS);
-        let length = self.max_round_length.min(owner_count * self.page_length);
+        let owner_count = self.choose_owner_count(pass, traces.len());
+        let length = self.get_round_length(pass, traces.len());
         let mut traces = Vec::from_iter(traces.take(length));
         let Some(members) = self.find_members(pass, &mut traces, owner_count).await else {
             return Ok(OutlineResults {
