@@ -22,7 +22,7 @@ def pytest_configure(config: pytest.Config) -> None:
     config.add_cleanup(lambda: shutil.rmtree(directory))
     directory.chmod(0o755)
     os.environ.setdefault("INSITU_BINARY", str(REPOSITORY_DIRECTORY / "target/debug/insitu"))
-    for variable in ("INSITU_BINARY", "INSITU_OLD_BINARY"):
+    for variable in ("INSITU_BINARY", "INSITU_OLD_BINARY", "INSITU_PREVIOUS_BINARY"):
         if variable in os.environ:
             if not Path(os.environ[variable]).is_file():
                 raise pytest.UsageError(f"${variable} is {os.environ[variable]}, which does not exist")

@@ -34,6 +34,7 @@ PREREQUISITE_PATHS = {
     "logrotate": ["logrotate"],
     "nftables": ["nft"],
     "old-binary": [os.environ.get("INSITU_OLD_BINARY", "$INSITU_OLD_BINARY")],
+    "previous-binary": [os.environ.get("INSITU_PREVIOUS_BINARY", "$INSITU_PREVIOUS_BINARY")],
     "tun": ["cc", "nsenter", "/dev/net/tun"],
     "xz": ["xz"],
 }

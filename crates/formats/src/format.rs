@@ -224,9 +224,11 @@ impl Format {
         self.configured_roles.contains(&role)
     }
 
-    /// Whether a line that starts with `{` is read as JSON.
-    pub fn detects_json(&self) -> bool {
+    /// Whether a line that starts with `{` is read as JSON, and no setting replaces one of its members.
+    pub fn keeps_json_members(&self) -> bool {
         matches!(self.syntax, Syntax::Auto)
+            && !self.added_fields.has_extracts()
+            && self.added_fields.aliases.is_empty()
     }
 
     pub fn get_context(&self) -> &FileContext {

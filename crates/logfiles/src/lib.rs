@@ -70,7 +70,7 @@ pub use generation::Generation;
 pub use identity::{Original, Repetition};
 pub use kept::get_kept_directory;
 pub use mark::ContentMark;
-pub use names::may_be_log;
+pub use names::{has_compression_extension, may_be_log};
 pub use pattern::SourcePaths;
 pub use reader::ContentReader;
 pub use resolve::open_trusted_directory;

@@ -90,7 +90,7 @@ pub(crate) fn is_temporary_name(name: &OsStr) -> bool {
         .is_some_and(|rest| !has_compression_extension(OsStr::from_bytes(rest)))
 }
 
-pub(crate) fn has_compression_extension(name: &OsStr) -> bool {
+pub fn has_compression_extension(name: &OsStr) -> bool {
     static EXTENSION: LazyLock<Regex> =
         LazyLock::new(|| compile_regex(&format!("{COMPRESSION_EXTENSION}$")));
     EXTENSION.is_match(name.as_bytes())

@@ -20,8 +20,6 @@ pub type FeatureLevel = u32;
 pub const FEATURE_LEVEL: FeatureLevel = 4;
 /// From this level on, a caller states the query's age to a late callee.
 pub const QUERY_AGE_LEVEL: FeatureLevel = 4;
-/// From this level on, a reversed search continues after a cursor.
-const REVERSED_RESUME_LEVEL: FeatureLevel = 4;
 /// From this level on, a node applies the filters on the groups of traces.
 const GROUP_FILTER_LEVEL: FeatureLevel = 4;
 /// From this level on, an owner knows the step of undecided IDs.
@@ -46,13 +44,10 @@ const POD_LABELS_LEVEL: FeatureLevel = 3;
 pub const BASE_LEVEL: FeatureLevel = 2;
 
 /// The lowest level at which a node answers `request` rightly.
-pub fn get_required_level(request: &Request, is_resumed: bool) -> FeatureLevel {
-    let is_reversed_search =
-        request.options.is_reversed && matches!(request.operation, Operation::Search { .. });
+pub fn get_required_level(request: &Request) -> FeatureLevel {
     let has_share = (request.operation.get_aggregate()).is_some_and(|spec| spec.share.is_some());
     let level = match request.options.follow {
         Some(_) => CURSOR_LEVEL,
-        None if is_reversed_search && is_resumed => REVERSED_RESUME_LEVEL,
         None if !request.options.group_filters.is_empty() => GROUP_FILTER_LEVEL,
         None if asks_about_calls(request) => CALLS_LEVEL,
         None if has_share || request.options.is_reversed => SHARE_AND_REVERSE_LEVEL,

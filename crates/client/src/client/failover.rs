@@ -359,7 +359,7 @@ impl Failover {
             },
             checks_lines: true,
             reads_line_runs: true,
-            required_level: get_required_level(&request, self.returned_records.resume.is_some()),
+            required_level: get_required_level(&request),
             request,
             resume: self.returned_records.resume.clone().map(Box::new),
         };

@@ -48,6 +48,10 @@ impl Leaf {
     /// A lower bound of the time from the first coordinator's start to this one's. Neither their clocks nor the client's
     /// timer, which includes the wait for admission, gives one alone.
     fn get_resumption_delay(&self) -> Micros {
+        // Lines that the first snapshot had can be dated within that time, and a reversed result still lacks them.
+        if self.request.options.is_reversed {
+            return 0;
+        }
         let parameters = self.start.parameters;
         let delay = parameters
             .started

@@ -7,8 +7,8 @@ use insitu_query::Micros;
 use insitu_query::time::{HOUR, SECOND, get_current_time};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
-use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::os::unix::fs::{DirEntryExt, MetadataExt};
+use std::path::{Path, PathBuf};
 
 /// Listings are recorded for this long after a poll.
 const RECORDING_DURATION: Micros = HOUR;
@@ -182,6 +182,7 @@ impl State {
         let has_content = |path: &PathBuf, inode| {
             archived_paths.contains(path)
                 || std::fs::metadata(path).is_ok_and(|it| it.ino() == inode && it.len() > 0)
+                || is_renamed_archive(path, inode)
         };
         let lost_paths = (earlier_files.into_keys())
             .filter(|(path, inode)| !paths.contains(path) && !has_content(path, *inode))
@@ -204,4 +205,14 @@ impl State {
             (self.files).retain(|_, file| file.vanished_time.is_none_or(|time| time >= median));
         }
     }
+}
+
+/// Whether the file `inode`, which a compressor created at `path`, is now an archive with another name in that directory.
+fn is_renamed_archive(path: &Path, inode: u64) -> bool {
+    let is_archive = insitu_logfiles::has_compression_extension;
+    (is_archive(path.as_os_str()) || path.extension().is_some_and(|it| it == "tmp"))
+        && (path.parent().into_iter().flat_map(std::fs::read_dir))
+            .flatten()
+            .flatten()
+            .any(|entry| entry.ino() == inode && is_archive(&entry.file_name()))
 }

@@ -71,7 +71,8 @@ fn find_string_value<'b>(finder: &Finder<'_>, line: &'b [u8]) -> Option<&'b [u8]
     let start = finder.find(line)?;
     let rest = line[start + finder.needle().len()..].strip_prefix(b"\":\"")?;
     let length = memchr::memchr2(b'"', b'\\', rest).filter(|&length| rest[length] == b'"')?;
-    (length > 0 && line[..start].ends_with(b"\"") && finder.find(rest).is_none())
+    let starts_key = matches!(line[..start], [.., previous, b'"'] if previous != b'\\');
+    (length > 0 && starts_key && finder.find(rest).is_none())
         .then(|| &rest[..length])
         .filter(|_| !has_open_object(&line[1..start]))
 }
@@ -111,6 +112,7 @@ mod tests {
             r#"{"a":{"user":"bo"},"user":"ann"}"#,
             r#"{"end_user":"bo"}"#,
             r#"{"user":"a\"n"}"#,
+            r#"{"q\"user":"bo"}"#,
             r#"{"user":7}"#,
             r#"{"log":"{\"user\":\"ann\"}"}"#,
             r#"{"user":"ann"#,

@@ -38,7 +38,7 @@ impl<'a> BatchWriter<'a> {
             groups: Groups::new(projection),
             is_varying: vec![false; plan.projections.first_shapes.len()],
             member_reader: MemberReader::new(&plan.decider, plan.projections.first_shapes.len())
-                .filter(|_| file.content.format.detects_json()),
+                .filter(|_| file.content.format.keeps_json_members()),
             batch: Batch::default(),
         }
     }
