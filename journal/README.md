@@ -12,6 +12,7 @@ The history behind the code: each problem, the options with their numbers, and w
 - [One verdict for all outputs](design/one-verdict.md)
 - [Aggregates](design/aggregates.md)
 - [Alerts](design/alerts.md)
+- [Reproductions of open bugs in CI](design/reproductions-in-ci.md)
 - [The allocator](design/allocator.md)
 - [Checkpoints inside deflate blocks and zstd frames](design/archive-checkpoints.md)
 - [The baseline commit](design/baseline.md)
