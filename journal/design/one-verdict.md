@@ -25,6 +25,7 @@ An alert has a lower and an upper count for each group, and the losses of each n
 - **Deleted logs never return.** Waiting for them would block a `<` rule for ever where pods are deleted all day, and ignoring them gave 1572. A single deletion leaves the window
   after the window's length, so a doubt that lasts longer is retention, and the remaining logs decide.
 - **Gaps are compared by reason and path,** since their times move with the window. A deletion is compared by its time, and holds a `>` alert only if it begins before the end of the last count.
+- **A node that loses logs between an evaluation's requests** counts as one that decides the alert. The first version ignored a deletion there, so the next evaluation could end the alert.
 
 ## The test
 

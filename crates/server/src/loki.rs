@@ -17,6 +17,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{any, get};
 use axum::{Extension, Json, Router};
 use call::Call;
+pub(crate) use call::DEFAULT_OPTIONS;
 use insitu_client::Client;
 use insitu_logql::syntax::{Query, parse_query};
 use serde_json::json;

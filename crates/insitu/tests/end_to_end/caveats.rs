@@ -127,10 +127,11 @@ impl Fleet {
         let [oldest, middle, live] = FILE_NAMES.map(|name| self.get_path(node, name));
         match loss {
             Loss::None => {
-                let archive = fs::File::create(self.get_path(node, "app.log.3.gz")).unwrap();
-                let mut encoder = flate2::write::GzEncoder::new(archive, Default::default());
+                let mut encoder = flate2::write::GzEncoder::new(Vec::new(), Default::default());
                 encoder.write_all(&fs::read(&oldest).unwrap()).unwrap();
-                encoder.finish().unwrap();
+                let archive = self.directory.path().join("archive");
+                fs::write(&archive, encoder.finish().unwrap()).unwrap();
+                fs::rename(archive, self.get_path(node, "app.log.3.gz")).unwrap();
                 fs::rename(&middle, &oldest).unwrap();
                 fs::rename(&live, &middle).unwrap();
                 fs::write(&live, "").unwrap();

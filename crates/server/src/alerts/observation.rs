@@ -32,11 +32,11 @@ pub(crate) struct Observation {
     pub min_counts: Counts,
     /// Like `min_counts`, for all groups.
     pub total: u64,
-    /// With those matches. They are upper bounds, but for `is_inexact`, `has_deleted_logs` and `truncation`.
+    /// With those matches. They are upper bounds, but for `may_lack_matches` and `truncation`.
     pub max_counts: Counts,
-    /// A node that can match is missing or partial.
+    pub may_lack_matches: bool,
+    /// One cause of that: a node that can match is missing or partial. The other is a deleted log.
     pub is_inexact: bool,
-    pub has_deleted_logs: bool,
     pub truncation: Option<String>,
     /// Describes the failed nodes and the deleted logs.
     pub causes: Vec<String>,
@@ -80,8 +80,9 @@ pub(super) async fn observe_query(
     let has_high_count = (observation.max_counts.values())
         .any(|count| condition.is_met(*count) != condition.is_met(0));
     let may_fire = has_high_count && matches!(condition, Condition::Above(_));
+    let bounds = summary.get_count_bounds();
     let may_have_false_matches =
-        summary.count.possible > 0 && summary.list_caveats().iter().any(Caveat::is_loss);
+        bounds.min < summary.count.total && summary.list_caveats().iter().any(Caveat::is_loss);
     let is_refutable = has_negation(&statement) || statement.outlines.tests_spans;
     let mut sample = Some(MatchSample::default());
     if query.is_pattern && (may_fire || has_high_count && may_have_false_matches && !is_refutable) {
@@ -89,10 +90,14 @@ pub(super) async fn observe_query(
     }
     let may_be_unpaired = sample.as_ref().is_none_or(|it| it.has_unpaired_match);
     if may_have_false_matches && (is_refutable || may_be_unpaired) {
-        let mut certain_request = request.clone();
-        certain_request.options.only_certain = true;
-        let (certain_counts, summary) = count_matches(client, &certain_request).await?;
-        observation.add_caveats(&summary);
+        let mut certain_counts = Counts::from([(Group::new(), bounds.min)]);
+        if !observation.group_names.is_empty() {
+            let mut certain_request = request.clone();
+            certain_request.options.only_certain = true;
+            let (counts, summary) = count_matches(client, &certain_request).await?;
+            certain_counts = counts;
+            observation.add_caveats(&summary);
+        }
         for (group, count) in &mut observation.min_counts {
             let certain_count = certain_counts.get(group).copied().unwrap_or(0);
             *count = match is_refutable {
@@ -171,6 +176,7 @@ async fn count_matches(client: &Client, request: &Request) -> Result<(Counts, Su
 
 impl Observation {
     fn add_caveats(&mut self, summary: &Summary) {
+        self.may_lack_matches |= summary.get_count_bounds().max.is_none();
         self.is_inexact |= !summary.count.exact;
         self.searched_node_count = summary.coverage.count_searched_nodes();
         for caveat in summary.list_caveats() {
@@ -179,12 +185,11 @@ impl Observation {
                 Caveat::FailedNodes { nodes, .. } => {
                     self.failed_node_count = self.failed_node_count.max(nodes.len());
                 }
-                Caveat::DeletedLogs { .. } => self.has_deleted_logs = true,
                 Caveat::Refused(reason) | Caveat::Truncated(reason) => {
                     self.truncation = Some(reason.to_owned());
                     continue;
                 }
-                Caveat::Estimate(_) | Caveat::InexactCount => {}
+                Caveat::DeletedLogs { .. } | Caveat::Estimate(_) | Caveat::InexactCount => {}
                 Caveat::AccessGroups(groups) => {
                     self.access_groups = Some(groups.to_vec());
                     continue;
@@ -203,22 +208,20 @@ impl Observation {
         }
     }
 
-    /// Whether a node has failed between the count and `summary`. It may have had any of the matches.
-    fn has_later_failure(&self, summary: &Summary) -> bool {
-        // These depend on the request's filter and window.
-        let is_failure = |loss: &&Loss| {
-            !matches!(
-                loss,
-                Loss::Deletion(..) | Loss::Gap(GapReason::Ambiguous, _)
-            )
+    /// The nodes that have lost logs between the count and `summary`. They may have had any of the matches.
+    fn list_later_losses(&self, summary: &Summary) -> Vec<String> {
+        // An ambiguous gap depends on the request.
+        let is_new = |node: &str, loss: &Loss| {
+            !matches!(loss, Loss::Gap(GapReason::Ambiguous, _))
+                && !is_known(&self.losses, node, loss)
         };
-        list_losses(&summary.coverage).iter().any(|(node, losses)| {
-            (losses.iter().filter(is_failure)).any(|loss| !is_known(&self.losses, node, loss))
-        })
+        let mut losses = list_losses(&summary.coverage);
+        losses.retain(|node, losses| losses.iter().any(|loss| is_new(node, loss)));
+        losses.into_keys().collect()
     }
 }
 
-/// `None` if the timelines may lack a node that was counted.
+/// `None` if there are no timelines.
 async fn sample_matches(
     client: &Client,
     request: &Request,
@@ -238,7 +241,9 @@ async fn sample_matches(
     };
     let summary = run_request(client, &request, add_trace).await.ok()?;
     let has_traces = summary.returned > 0 || summary.status != Status::Truncated;
-    (has_traces && !observation.has_later_failure(&summary)).then_some(sample)
+    let lost_nodes = observation.list_later_losses(&summary);
+    sample.nodes.extend(lost_nodes);
+    has_traces.then_some(sample)
 }
 
 impl MatchSample {
@@ -298,7 +303,7 @@ async fn find_matching_nodes(
         },
     };
     let (counts, summary) = count_matches(client, &request).await.ok()?;
-    if summary.status == Status::Truncated || observation.has_later_failure(&summary) {
+    if summary.status == Status::Truncated {
         return None;
     }
     let mut nodes = BTreeMap::<Group, BTreeSet<String>>::new();
@@ -309,5 +314,7 @@ async fn find_matching_nodes(
         let node = group.pop()??;
         nodes.entry(group).or_default().insert(node);
     }
+    let lost_nodes = observation.list_later_losses(&summary);
+    (nodes.values_mut()).for_each(|nodes| nodes.extend(lost_nodes.iter().cloned()));
     Some(nodes)
 }

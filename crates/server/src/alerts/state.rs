@@ -256,7 +256,7 @@ impl AlertState {
                     Decision::Undecided
                 } else if !is_known {
                     Decision::NotMet
-                } else if observation.has_deleted_logs {
+                } else if observation.may_lack_matches {
                     Decision::MetInRemainingLogs
                 } else {
                     Decision::Met

@@ -2,6 +2,7 @@
 
 use super::{Parameters, collect_records, encode_partial_list};
 use crate::error::ApiError;
+use crate::loki::DEFAULT_OPTIONS;
 use axum::Json;
 use axum::extract::State;
 use insitu_client::Client;
@@ -45,7 +46,7 @@ pub(super) async fn list_dependencies(
             // Without a limit, the query would have no timeout.
             limit: Some(u32::MAX.into()),
             analysis: Some(Analysis::Graph),
-            ..Options::default()
+            ..DEFAULT_OPTIONS.clone()
         },
     };
     let (records, summary) = collect_records(&client, request).await?;

@@ -30,7 +30,7 @@ const ALERT_HEADER: &str = "FromAlert";
 const INCOMPLETE_PREFIX: &str = "incomplete result: ";
 
 /// Those of a command without flags, so `$INSITU_STALL_TIMEOUT` applies.
-pub(super) static DEFAULT_OPTIONS: LazyLock<Options> = LazyLock::new(|| {
+pub(crate) static DEFAULT_OPTIONS: LazyLock<Options> = LazyLock::new(|| {
     let query = parse_parameters::<StatusArguments>(&[], &jiff::ZonedDateTime::now());
     query.map_or_else(|_| Options::default(), |query| query.request.options)
 });

@@ -21,6 +21,7 @@ fn observe(counts: &[(&str, u64, &str)], missing_nodes: &[&str]) -> Result<Obser
         until: HOUR,
         min_counts: counts.clone().collect(),
         max_counts: counts.collect(),
+        may_lack_matches: !missing_nodes.is_empty(),
         is_inexact: !missing_nodes.is_empty(),
         searched_node_count: 1_000,
         failed_node_count: missing_nodes.len(),
@@ -58,7 +59,7 @@ fn check_steps(condition: &str, steps: Vec<(Micros, Result<Observation, String>,
 fn observe_losses(counts: &[(&str, u64, &str)], losses: &[Loss]) -> Result<Observation, String> {
     let is_deletion = |loss: &Loss| matches!(loss, Loss::Deletion(..));
     observe(counts, &[]).map(|observation| Observation {
-        has_deleted_logs: losses.iter().any(is_deletion),
+        may_lack_matches: true,
         is_inexact: !losses.iter().all(is_deletion),
         losses: [("a".to_owned(), losses.to_vec())].into(),
         ..observation
