@@ -6,6 +6,7 @@ mod search;
 mod v3;
 
 use crate::error::ApiError;
+use crate::loki::DEFAULT_OPTIONS;
 use crate::results::{collect_records, collect_selected_records, describe_caveats};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Path, Query, State};
@@ -275,7 +276,7 @@ async fn run_request(
 fn build_request(operation: Operation, window: Window, limit: Option<u64>) -> Request {
     let options = Options {
         limit,
-        ..Options::default()
+        ..DEFAULT_OPTIONS.clone()
     };
     Request {
         operation,
