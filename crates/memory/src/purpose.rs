@@ -7,7 +7,7 @@ pub enum Purpose {
     Decoder,
     /// A read buffer for a frame of several MiB, and its parsed events.
     LongFrame,
-    /// The groups, templates or samples that a scan's threads collect.
+    /// The groups, templates or samples that a scan's threads collect, and its tables of many traces' IDs.
     ScanAggregate,
     /// A read of all ID pairs of a window.
     LinkScan,

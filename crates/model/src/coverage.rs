@@ -1,6 +1,7 @@
 //! Which nodes and time ranges a result covers.
 
 pub mod caveats;
+pub mod log_starts;
 
 use insitu_query::Micros;
 use insitu_query::time::Window;

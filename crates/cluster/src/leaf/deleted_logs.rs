@@ -4,6 +4,7 @@ use crate::leaf::Leaf;
 use insitu_join::links::normalize_times;
 use insitu_model::causes::Analysis;
 use insitu_model::coverage::DeletedContent;
+use insitu_model::coverage::log_starts::merge_log_starts;
 use insitu_model::request::Operation;
 use insitu_protocol::LeafReport;
 use insitu_query::filter::Filter;
@@ -18,6 +19,11 @@ impl Leaf {
         let lost_window = self.resources.find_lost_window();
         self.report_deleted_content(report, lost_window);
         self.report_deleted_times(report, lost_window);
+        // The coordinator tells by its start whether a stream with deleted content remains.
+        let deleted = &report.deleted;
+        let has_deleted_content =
+            |path: &str| deleted.iter().any(|it| it.path.as_deref() == Some(path));
+        merge_log_starts(&mut report.store.gaps, has_deleted_content);
     }
 
     /// A hole that can change the count is a gap of the store's report, which a coordinator of any release understands.

@@ -3,6 +3,7 @@
 use super::{Leaf, narrow_window};
 use bytes::Bytes;
 use insitu_join::links::{Member, VisitParsedLine, visit_parsed_trace_lines, visit_trace_events};
+use insitu_memory::Purpose;
 use insitu_model::record::Line;
 use insitu_model::request::Operation;
 use insitu_model::store::ParsedEvent;
@@ -18,6 +19,11 @@ use std::sync::Arc;
 
 /// The members of a [`TraceSet`] that one node may have events of. Many nodes share one list.
 pub(crate) type MemberList = Arc<Vec<Member>>;
+
+/// The tables with which a scan looks up the IDs of one trace, or one member.
+const BYTES_PER_TRACE: usize = 512;
+const BYTES_PER_MEMBER: usize = 256;
+const MAX_UNRESERVED_BYTES: u64 = 1 << 20;
 
 /// The traces of one fetch.
 #[derive(Clone)]
@@ -157,6 +163,15 @@ impl Leaf {
         if needs_steps {
             scans = self.get_step_scans(traces.since, range);
             self.add_candidate_scan(&mut scans, range);
+        }
+        let trace_count = traces.fingerprints.len() / size_of::<u64>();
+        let byte_count = (trace_count * BYTES_PER_TRACE + members.len() * BYTES_PER_MEMBER) as u64;
+        let budget = self.resources.get_budget(Purpose::ScanAggregate);
+        let reservation = (byte_count > MAX_UNRESERVED_BYTES)
+            .then(|| budget.reserve_blocking(byte_count, &self.work));
+        // The query has been cancelled.
+        if let Some(None) = reservation {
+            return;
         }
         let window = narrow_window(self.get_timeline_window(), range);
         visit_parsed_trace_lines(

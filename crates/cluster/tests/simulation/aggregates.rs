@@ -236,3 +236,30 @@ fn concurrent_aggregates_and_joins_are_exact_within_one_memory_limit() {
         assert!(peaks.iter().all(|&peak| peak <= 4_000_000), "{peaks:?}");
     });
 }
+
+#[test]
+fn ranking_of_too_many_groups_is_complete_only_if_it_is_exact() {
+    simulate(async {
+        // About 27,000 groups of equal counts, of which an aggregate holds 8,000.
+        let fleet = Fleet::start(1, 2, 12_000).await;
+        (0..2).for_each(|node| fleet.slow_down_scans(node, Duration::from_secs(1)));
+        let mut request = build_large_request();
+        if let Operation::Stats { aggregate, .. } = &mut request.operation {
+            aggregate.top = Some(3);
+        }
+        let mut answers = Vec::new();
+        for seconds in [600, 9, 7, 5] {
+            request.options.timeout = seconds * SECOND;
+            answers.push(fleet.run_query(0, &request).await);
+        }
+        assert_eq!(answers[0].summary.status, Status::Complete);
+        let reason = answers[3].summary.reason.as_deref().unwrap_or_default();
+        assert!(reason.starts_with("too many groups to rank"), "{reason}");
+        for answer in answers
+            .iter()
+            .filter(|it| it.summary.status == Status::Complete)
+        {
+            assert_eq!(answer.records, answers[0].records);
+        }
+    });
+}

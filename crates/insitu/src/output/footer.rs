@@ -405,7 +405,7 @@ fn describe_deleted_logs(terminal: &Terminal, coverage: &Coverage) -> Option<Str
 fn describe_retention(terminal: &Terminal, coverage: &Coverage) -> Option<String> {
     let (since, end) = (coverage.window.since, coverage.get_end()?);
     let threshold = since + (end.saturating_sub(since) / 100).clamp(0, MINUTE);
-    let mut starts = Vec::new();
+    let (mut starts, mut has_merged_gap) = (Vec::new(), false);
     for node in &coverage.nodes {
         for gap in &node.gaps {
             let start = gap.window.until.min(end);
@@ -414,6 +414,7 @@ fn describe_retention(terminal: &Terminal, coverage: &Coverage) -> Option<String
                 && start > threshold
             {
                 starts.push((start, &node.node, path));
+                has_merged_gap |= gap.detail.is_some();
             }
         }
     }
@@ -440,7 +441,8 @@ fn describe_retention(terminal: &Terminal, coverage: &Coverage) -> Option<String
         _ => "do not reach back to --since: they start",
     };
     Some(format!(
-        "; {} {predicate} {range} ({})",
+        "; {}{} {predicate} {range} ({})",
+        if has_merged_gap { "at least " } else { "" },
         format_quantity(starts.len(), "log"),
         list_names(names, starts.len())
     ))

@@ -133,6 +133,8 @@ pub fn generate_workloads(random: &mut StdRng) -> Vec<Workload> {
     let wide_trace_count = 2 * vary(500);
     let group_count = vary(100_000);
     let hop_count = vary(22);
+    let (batch_count, ids_per_batch) = (2 * vary(20), vary(2_000));
+    let file_count = vary(1_000);
     let regexes = (0..16).map(|index| format!(r#"~"z{index}\w{{{}}}""#, vary(52)));
     let regex_filter = Vec::from_iter(regexes).join(" or ");
     vec![
@@ -181,6 +183,39 @@ pub fn generate_workloads(random: &mut StdRng) -> Vec<Workload> {
                     wide_trace_count * 20,
                 ),
             ],
+        },
+        Workload {
+            name: "ids",
+            shape: LogShape {
+                event_count: batch_count,
+                ids_per_event: ids_per_batch,
+                ..LogShape::USUAL
+            },
+            queries: vec![
+                TestQuery::new(
+                    &["traces", "{level:error}", "--value=duration"],
+                    8,
+                    batch_count / 2 * ids_per_batch,
+                ),
+                TestQuery::new(
+                    &["traces", "{level:error}"],
+                    8,
+                    batch_count / 2 * ids_per_batch,
+                ),
+            ],
+        },
+        Workload {
+            name: "files",
+            shape: LogShape {
+                files_per_node: file_count,
+                event_count: 20 * file_count,
+                ..LogShape::USUAL
+            },
+            queries: vec![TestQuery::new(
+                &["traces", "{level:error}"],
+                24,
+                10 * file_count,
+            )],
         },
         Workload {
             name: "regexes",

@@ -12,17 +12,17 @@ use tokio::time::Instant;
 const EXTRA_CANDIDATES: u32 = 5_000;
 /// Every node is sent their values.
 const MAX_CONTENDERS: usize = 1_000;
-/// The limit on the scans for parts of the groups, which covers about 4 million groups without percentiles.
-const MAX_PARTS: f64 = 64.0;
+/// The limit on the scans for parts of the groups, which covers about 60 million groups without percentiles.
+const MAX_PARTS: f64 = 1_024.0;
 /// The fraction of the groups in the first part, from which the size of the next ones follows.
-const FIRST_FRACTION: f64 = 1.0 / MAX_PARTS;
+const FIRST_FRACTION: f64 = 1.0 / 64.0;
 const PART_BYTES: f64 = 0.8 * MAX_AGGREGATE_BYTES as f64;
 /// The parts are given up if they would end after this fraction of the timeout.
 const TIMEOUT_FRACTION: f64 = 0.8;
 /// The limit on the groups that are kept from all parts.
 const MAX_RESULT_BYTES: usize = 8 * MAX_AGGREGATE_BYTES;
 
-/// The exact rows of `capped`, or rows with exact counts and a notice that bounds the other groups. `None` if neither
+/// The exact rows of `capped`, or rows with exact counts in a truncated result, whose reason bounds the other groups. `None` if neither
 /// is affordable.
 pub(super) async fn find_top_groups(
     pass: &mut Pass<'_>,
@@ -61,7 +61,7 @@ pub(super) async fn find_top_groups(
         return Some(aggregate);
     }
     let (aggregate, bound) = bounded?;
-    pass.summary.notices.push(format!(
+    pass.truncate(format!(
         "too many groups to rank them all: the counts are exact, and a group that is left out has at most {bound} events or fewer than the last row"
     ));
     Some(aggregate)
@@ -133,9 +133,9 @@ async fn aggregate_in_parts(pass: &mut Pass<'_>, spec: &AggregateSpec) -> Option
             pass.context.started.elapsed() + started.elapsed().mul_f64(remaining_parts);
         let is_too_slow =
             expected_duration > to_duration(pass.request.options.timeout).mul_f64(TIMEOUT_FRACTION);
-        // The size of the parts is not known before the first has been scaled.
-        if (is_too_slow && first_hash > u64::MAX / 32)
-            || fraction < FIRST_FRACTION
+        // The size of the parts is not known before the first has been scaled, or has had to shrink.
+        if (is_too_slow && (first_hash > u64::MAX / 32 || fraction < FIRST_FRACTION))
+            || fraction < 1.0 / MAX_PARTS
             || result.get_size_bytes() > MAX_RESULT_BYTES
             || !pass.reserve_aggregate(result.get_size_bytes(), 0)
         {
