@@ -6,7 +6,7 @@
 
 **Cause.** Two empty elements stood in for `filter` and `exclude`, and each got the width of a name. With the links, the column still had only 20 characters.
 
-**Fix.** A value of over 40 characters or of several lines has the inspector's whole width below its name, and scrolls after 16 lines.
+**Fix.** A value of over 40 characters or of several lines has the inspector's whole width below its name, and scrolls after 20 lines.
 
 **Cost.** None.
 

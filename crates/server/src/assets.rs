@@ -29,6 +29,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed_file!("chart-queries.js", SCRIPT),
     embed_file!("charts.js", SCRIPT),
     embed_file!("completion.js", SCRIPT),
+    embed_file!("connection.js", SCRIPT),
     embed_file!("dom.js", SCRIPT),
     embed_file!("export.js", SCRIPT),
     embed_file!("facets.js", SCRIPT),

@@ -60,12 +60,17 @@ pub(crate) async fn send_table(client: &Client, query: &Query) -> Result<Respons
         }
     }
     let kinds = Vec::from_iter(caveats.iter().map(Caveat::get_kind));
+    // A header's value is ASCII.
+    let reason = (summary.reason.as_deref().unwrap_or_default())
+        .replace(|character| !matches!(character, ' '..='~'), "?");
     let headers = [
         (CONTENT_TYPE.as_str(), "text/csv; charset=utf-8".to_owned()),
         (CONTENT_LENGTH.as_str(), length.to_string()),
         (CACHE_CONTROL.as_str(), "no-store".to_owned()),
         ("insitu-status", status.to_owned()),
         ("insitu-count", count.to_string()),
+        ("insitu-returned", summary.returned.to_string()),
+        ("insitu-reason", reason),
         ("insitu-missing-nodes", missing_nodes),
         ("insitu-caveats", kinds.join(",")),
     ];

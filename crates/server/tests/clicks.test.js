@@ -49,6 +49,7 @@ const listIds = (isIncluded) =>
 /** Checks the page's count, its bars and its export. */
 async function assertTraces(expectedIds) {
   await waitForCount(expectedIds.length);
+  await ui.waitForText("#coverage", "COMPLETE");
   await ui.page.locator("#histogram[aria-busy=false]").waitFor();
   const titles = await ui.page
     .locator("#histogram .bucket")

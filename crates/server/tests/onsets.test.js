@@ -32,6 +32,7 @@ const ui = setUpUi(
 
 /** The factor of each label, and its time as an offset. */
 async function listLabels() {
+  await ui.waitForText("#coverage", "COMPLETE");
   await ui.page.locator("#histogram[aria-busy=false]").waitFor();
   return (await ui.page.locator(".rise-label").allTextContents()).map((text) => {
     const [, ratio, time] = /^rate rose ([\d.]+)× at (\S+ [\d:]+)/.exec(text);

@@ -41,6 +41,26 @@ test("Export and the bars keep the events that are dated ahead", async () => {
   assert.deepEqual([barTotal, (await ui.exportResult()).records.at(-1).returned], [6, 6]);
 });
 
+test("oldest first, the bars have the lines that are dated ahead, and the page says that its window is open", async () => {
+  await ui.openQuery("started or completed", { since: "", until: "", reverse: "true", limit: "5" });
+  await ui.waitForText("#summary", /^14 lines.*the window has no end/);
+  await ui.waitForText("#histogram .axis", new Date(START + 7_203_000).toISOString().slice(11, 19));
+  assert.equal(
+    (await listBars()).reduce((sum, { count }) => sum + count, 0),
+    14,
+  );
+});
+
+test("an unrelated line that is dated ahead does not remove the end of a pattern", async () => {
+  await ui.openQuery("{started or deferred}", { since: "", until: "" });
+  await ui.waitForText("#actions", "Export");
+  ui.cluster.appendEvents("web", [
+    { time: new Date().toISOString(), msg: "deferred", trace_id: getTraceId(50) },
+  ]);
+  assert.match(await ui.page.getAttribute("#permalink", "href"), /until=\d/);
+  assert.equal((await ui.exportResult()).records.at(-1).returned, 10);
+});
+
 test("a drag keeps the traces whose first step precedes its range", async () => {
   await ui.openQuery("{enqueued} then {failed}");
   const [first, last] = await listBars();

@@ -2,7 +2,7 @@
 
 import { addMilliseconds, parseDuration } from "./format.js";
 import { addFilter } from "./query-text.js";
-import { listLogStarts } from "./summary.js";
+import { hasLoss, listLogStarts } from "./summary.js";
 
 /** @import { ChartQueries, Listener } from "./chart-queries.js" */
 /** @import { Result, Row, TimeWindow } from "./records" */
@@ -30,6 +30,22 @@ function indexRows({ row: rows = [], summary }, figure, shift) {
 }
 
 /**
+ * Without `by`, `step` and `value`, `traces` has no rows, so its count becomes one.
+ * @param {ChartQueries} queries
+ * @param {Parameters} changes
+ * @param {Listener} listener
+ * @returns {Promise<Result>}
+ */
+async function countTraces(queries, changes, listener) {
+  if (changes.by || changes.step || changes.value) return queries.runQuery("traces", changes, listener);
+  const { summary } = await queries.runQuery("traces", { ...changes, limit: "0" }, listener);
+  return {
+    summary,
+    row: [{ type: "row", group: {}, count: summary.count.total, partial: hasLoss(summary) }],
+  };
+}
+
+/**
  * A share of traces is the complement of those that lack its filter, since a negated step moves no trace to another row.
  * @param {ChartQueries} queries
  * @param {Parameters} changes
@@ -37,12 +53,12 @@ function indexRows({ row: rows = [], summary }, figure, shift) {
  * @returns {Promise<Result>}
  */
 async function loadTraceRows(queries, { share, ...changes }, listener) {
-  const result = await queries.runQuery("traces", changes, listener);
+  const result = await countTraces(queries, changes, listener);
   if (!share) return result;
   if (queries.query.certain) throw new Error("A share of traces needs --certain to be off.");
   const query = addFilter("traces", queries.query.query, share, true);
   const { showProgress } = listener;
-  const rest = await queries.runQuery("traces", { ...changes, query, top: "", value: "" }, { showProgress });
+  const rest = await countTraces(queries, { ...changes, query, top: "", value: "" }, { showProgress });
   const restRows = indexRows(rest, "the share");
   const addShare = (/** @type {Row} */ row) => {
     const other = restRows.get(getRowKey(row));
@@ -63,9 +79,12 @@ async function loadTraceRows(queries, { share, ...changes }, listener) {
  */
 async function addEarlierTraces(queries, result, { offset, ...changes }, axis, listener) {
   const shift = parseDuration(offset);
-  if (!(shift > 0)) throw new Error("--offset takes a duration, such as 1h or 1d.");
-  if (changes.step && shift % parseDuration(changes.step) !== 0) {
-    throw new Error("For traces, --offset must be a multiple of a bar's width. Choose a shorter window.");
+  if (!(shift > 0) || (changes.step && shift % parseDuration(changes.step) !== 0)) {
+    const notice =
+      shift > 0
+        ? "The earlier period is not drawn: for traces, --offset must be a multiple of a bar's width. Choose a shorter window."
+        : "--offset takes a duration, such as 1h or 1d.";
+    return { ...result, summary: { ...result.summary, notices: [...result.summary.notices, notice] } };
   }
   const [since, until] = [axis.since, axis.until].map((time) => addMilliseconds(time, -shift));
   const earlier = await loadTraceRows(queries, { ...changes, since, until, top: "" }, listener);
@@ -79,7 +98,14 @@ async function addEarlierTraces(queries, result, { offset, ...changes }, axis, l
     return { ...row, previous: { count: 0, ...previous, partial } };
   };
   const otherSummaries = [result.otherSummaries ?? [], earlier.summary, earlier.otherSummaries ?? []].flat();
-  return { ...result, row: result.row?.map(addPrevious), otherSummaries };
+  const rows = result.row ?? [];
+  // With `top`, a group that the rows lack may only have been cut.
+  const hasAllGroups = changes.by && !changes.step && !(rows.length >= Number(changes.top));
+  const keys = new Set(rows.map((row) => getRowKey(row)));
+  const endedGroups = (hasAllGroups ? [...earlierRows] : [])
+    .filter(([key]) => !keys.has(key))
+    .map(([, { type, group }]) => ({ type, group, count: 0, partial: hasLoss(result.summary) }));
+  return { ...result, row: [...rows, ...endedGroups].map(addPrevious), otherSummaries };
 }
 
 /**

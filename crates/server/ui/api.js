@@ -1,5 +1,6 @@
 // Calls the HTTP API with the token that `insitu serve` printed, or within the session of a sign-in.
 
+import { recordAnswer, waitForAnswer } from "./connection.js";
 import { replaceFlags } from "./notices.js";
 import { encodeParameters } from "./url.js";
 
@@ -52,7 +53,7 @@ export async function signOut() {
  * @returns {never}
  */
 function explainNetworkError(error) {
-  throw error instanceof TypeError ? new Error(SERVER_STOPPED) : error;
+  throw error instanceof TypeError ? new DOMException(SERVER_STOPPED, "NetworkError") : error;
 }
 
 /**
@@ -66,10 +67,13 @@ export async function callApi(command, parameters, options) {
     if (!commands.includes(command)) search.delete(name);
   search.set("timezone", "UTC");
   const headers = { Authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}` };
-  const response = await fetch(`api/v1/${command}?${search}`, { ...options, headers }).catch(
+  const response = await waitForAnswer(fetch(`api/v1/${command}?${search}`, { ...options, headers })).catch(
     explainNetworkError,
   );
-  if (response.ok) return response;
+  if (response.ok) {
+    recordAnswer();
+    return response;
+  }
   if (response.headers.has("Insitu-Sign-In")) {
     // The server answers the page's URL with a sign-in, which returns to it. That would lose a query that is being typed.
     if (!hasUnsentInput) location.reload();
@@ -77,8 +81,8 @@ export async function callApi(command, parameters, options) {
   }
   // Any other body comes from a proxy in front of the server.
   const isJson = response.headers.get("Content-Type") === "application/json";
-  const message = isJson ? (await response.json()).error : SERVER_STOPPED;
-  throw new Error(replaceFlags(message));
+  if (!isJson) throw new DOMException(SERVER_STOPPED, "NetworkError");
+  throw new Error(replaceFlags((await response.json()).error));
 }
 
 /**
@@ -92,7 +96,7 @@ export async function fetchJson(endpoint, signal) {
 /**
  * @param {string} command
  * @param {Parameters} parameters An empty `stall-timeout` is the coordinator's.
- * @param {AbortSignal} signal
+ * @param {AbortSignal} [signal]
  */
 function startQuery(command, parameters, signal) {
   return callApi(command, { "stall-timeout": STALL_TIMEOUT, ...parameters }, { signal });
@@ -102,11 +106,10 @@ function startQuery(command, parameters, signal) {
  * A command's whole output, and the response's headers.
  * @param {string} command
  * @param {Parameters} parameters
- * @param {AbortSignal} signal
  */
-export async function downloadResult(command, parameters, signal) {
-  const response = await startQuery(command, parameters, signal);
-  return { file: await response.blob().catch(explainNetworkError), headers: response.headers };
+export async function downloadResult(command, parameters) {
+  const response = await startQuery(command, parameters);
+  return { file: await waitForAnswer(response.blob()).catch(explainNetworkError), headers: response.headers };
 }
 
 /**
@@ -124,8 +127,9 @@ export async function* streamRecords(command, parameters, signal) {
   let partialLine = "";
   try {
     for (;;) {
-      const chunk = await reader.read().catch(explainNetworkError);
+      const chunk = await waitForAnswer(reader.read()).catch(explainNetworkError);
       if (chunk.done) return;
+      recordAnswer();
       const lines = chunk.value.split("\n");
       lines[0] = partialLine + lines[0];
       partialLine = lines.pop() ?? "";

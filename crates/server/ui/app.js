@@ -2,6 +2,7 @@
 
 import { fetchJson, removeToken, setUnsentInput, signOut, storeToken } from "./api.js";
 import { createButton, createElement, getElement, showError } from "./dom.js";
+import { clearFinishedExports } from "./export.js";
 import { showFleet } from "./fleet.js";
 import { fillForm, setUpForm } from "./form.js";
 import { formatTime } from "./format.js";
@@ -70,6 +71,7 @@ async function showPage() {
   fillForm(parameters);
   setUnsentInput(false);
   for (const element of document.querySelectorAll("[data-output]")) element.replaceChildren();
+  clearFinishedExports();
   for (const id of ["fleet", "result", "start"]) getElement(id).hidden = id !== screen;
   document.title = query ? `${query} · insitu` : "insitu";
   getElement("error").hidden = true;

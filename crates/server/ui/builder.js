@@ -2,7 +2,7 @@
 
 import { addCompletion } from "./completion.js";
 import { createButton, createElement, getElement } from "./dom.js";
-import { createStep, formatPattern, parseSteps } from "./pattern-text.js";
+import { createStep, describeBoundProblem, formatPattern, parseSteps } from "./pattern-text.js";
 
 /** @import { Step } from "./pattern-text.js" */
 
@@ -12,8 +12,10 @@ const RELATIONS = {
   then: "followed by",
   ">": "which calls",
   ">>": "which calls, also indirectly",
+  "~>": "which calls, as the timeline shows it",
   and: "and, in any order",
   "and not": "but never",
+  "not then": "followed, in what never occurs, by",
   or: "or instead",
 };
 /** A step's property, its column's heading, and the placeholder. @type {[keyof Step, string, string][]} */
@@ -33,6 +35,21 @@ const DURATION_PATTERN = "([0-9.]+(us|ms|s|m|h|d|w))+";
 export function addBuilder(getWindow, setPattern) {
   /** @type {Step[]} */
   let steps = [];
+  const notice = createElement("span", "notice");
+  /** Keeps the form from searching a pattern that says something other than the rows. */
+  const checkBounds = () => {
+    const problems = steps.map((step, index) => {
+      const problem = describeBoundProblem(steps, step);
+      const label = NUMERIC_COLUMNS.find(([property]) => property === (step.after ? "after" : "within"))?.[1];
+      for (const input of getElement("builder").querySelectorAll(`input[aria-label^="Step ${index + 1}:"]`)) {
+        /** @type {HTMLInputElement} */ (input).setCustomValidity(
+          input.ariaLabel?.endsWith(`: ${label}`) ? problem : "",
+        );
+      }
+      return problem && ` Step ${index + 1}: ${problem}`;
+    });
+    notice.textContent = problems.join("");
+  };
 
   /**
    * @template {HTMLInputElement | HTMLSelectElement} Control
@@ -46,6 +63,7 @@ export function addBuilder(getWindow, setPattern) {
     control.addEventListener("input", () => {
       steps[index][property] = property === "filter" ? control.value : control.value.trim();
       setPattern(formatPattern(steps));
+      checkBounds();
     });
     return control;
   };
@@ -90,12 +108,15 @@ export function addBuilder(getWindow, setPattern) {
     };
     const addButton = createButton("Add a step", addStep);
     addButton.disabled = steps.length >= MAX_STEP_COUNT;
-    getElement("builder").replaceChildren(grid, addButton, createElement("span", "notice", ` ${note}`));
+    getElement("builder").replaceChildren(grid, addButton, notice);
+    checkBounds();
+    notice.append(` ${note}`);
     /** @type {HTMLElement} */ ([...grid.querySelectorAll(".completed input")].at(-1)).focus();
   };
 
   return (/** @type {string} */ text) => {
-    const parsed = parseSteps(text);
+    // Several lists of steps can give one pattern, so the user's own is kept.
+    const parsed = text && formatPattern(steps) === text ? steps : parseSteps(text);
     steps = parsed ?? [createStep()];
     showSteps(parsed ? "" : "The builder cannot show the typed pattern, and a change here replaces it.");
   };

@@ -3,7 +3,7 @@
 import { streamRevisions } from "./api.js";
 import { createElement, getElement } from "./dom.js";
 import { createNotice } from "./notices.js";
-import { createCoverageNote, describeWait, listNodes } from "./summary.js";
+import { createCoverageNote, describeWait, formatNodes, listNodes } from "./summary.js";
 import { NO_SELECTION, readUrl } from "./url.js";
 
 /** @import { Progress, Result, Summary } from "./records" */
@@ -45,6 +45,14 @@ export class ChartQueries {
   }
 
   /**
+   * The nodes that a chart with `summary` has, and the page's result lacks.
+   * @param {Summary} summary
+   */
+  listAddedNodes(summary) {
+    return listNodes(summary, "complete", "partial").filter((node) => this.absentNodes.has(node));
+  }
+
+  /**
    * Fills the element `id` with each revision of a result, or with its error. Returns the last one.
    * @param {string} id
    * @param {string} title
@@ -64,7 +72,10 @@ export class ChartQueries {
         createCoverageNote(summary, this.summary.notices, isWaiting),
       );
       const distinctNotes = new Map(notes.map((note) => [note === "" ? "" : note.textContent, note]));
-      showContent(...createContent(result, isLast), ...distinctNotes.values());
+      const addedNodes = this.listAddedNodes(result.summary);
+      const difference = `Unlike the count and the list, this includes ${formatNodes(addedNodes)}.`;
+      const differenceNote = addedNodes.length > 0 ? createNotice(difference) : "";
+      showContent(...createContent(result, isLast), ...distinctNotes.values(), differenceNote);
     };
     const showProgress = (/** @type {Progress} */ progress) => {
       wait.textContent = `Searching: ${describeWait(progress)}`;

@@ -4,7 +4,7 @@ import { loadRows } from "./aggregates.js";
 import { getElement, showError } from "./dom.js";
 import { createFacet, ERROR_PREFIX } from "./facets.js";
 import { formatShare, parseDuration } from "./format.js";
-import { showGroups } from "./groups.js";
+import { showGroups, showTotals } from "./groups.js";
 import { chooseStep, createHistogram, TimeGrid } from "./histogram.js";
 import { showMessages } from "./messages.js";
 import { createMetrics } from "./metrics.js";
@@ -58,8 +58,9 @@ function showDifferences(queries, links) {
  * Shows the charts of one revision of the page's result. The histogram comes first, and is not slowed by the others.
  * @param {ChartQueries} queries
  * @param {TimeWindow} axis The query's window with absolute bounds.
+ * @param {() => void} includeNodes Called if the histogram has nodes that the result lacks.
  */
-export async function showCharts(queries, axis) {
+export async function showCharts(queries, axis, includeNodes) {
   const { by, share, value, offset, sort, distinct, top, step: preferredStep } = readUrl();
   const isSearch = queries.command === "search";
   const links = new RowLinks(queries);
@@ -89,6 +90,7 @@ export async function showCharts(queries, axis) {
     )
     .then(async (result) => {
       firstGrid.resolve(undefined);
+      if (result && queries.listAddedNodes(result.summary).length > 0) includeNodes();
       if (result)
         await markRises(queries, new TimeGrid(axis, step, result.row ?? []), result.summary, createZoom);
       if (!queries.signal.aborted) getElement("histogram").ariaBusy = "false";
@@ -97,9 +99,10 @@ export async function showCharts(queries, axis) {
   /** @type {Parameters} */
   const figures = { by, share, value, offset };
   const sortNeeds = sort === "share" ? share : sort !== "duration" && value;
-  if (isSearch && by) Object.assign(figures, { distinct, sort: sortNeeds ? sort : "" });
+  if (isSearch) Object.assign(figures, { distinct, sort: by && sortNeeds ? sort : "" });
   const limit = Number(top) || DEFAULT_GROUP_COUNT;
   if (by) showGroups(queries, links, { id: "groups", title: `By ${by}`, limit, changes: figures }, axis);
+  else if (share || value || figures.distinct) showTotals(queries, figures, axis);
   const seriesCount = by ? MAX_SERIES_COUNT : 1;
   const maxPointCount = queries.summary.count.total / seriesCount / RESULTS_PER_POINT;
   const countGrid = await firstGrid.promise;

@@ -4,15 +4,17 @@ import { runQuery } from "./api.js";
 import { createElement } from "./dom.js";
 import { cleanText } from "./format.js";
 import { maskQuotes } from "./pattern-text.js";
-import { detectCommand, quoteValue } from "./query-text.js";
+import { detectCommand, escapeRegex, quoteValue } from "./query-text.js";
 
 const DEBOUNCE_MILLISECONDS = 150;
-const MAX_SUGGESTION_COUNT = 8;
-const MAX_VALUE_COUNT = "200";
+const MAX_SUGGESTION_COUNT = 12;
+const MAX_VALUE_COUNT = 200;
 /** Completion must not load the fleet as a search does. */
 const TIMEOUT = "2s";
 /** The text before the caret: the start of a field's name, or a field and the start of its value. */
-const PARTIAL_TERM = /(?:^|[\s({])(?:([\w.@]+)(?::|!?=)([^\s(){}"]*)|([\w.@]+))$/;
+const PARTIAL_TERM = /(?:^|[\s({])[-!]?(?:([\w.@]+)(?::|!?=|[<>]=?)([^\s(){}"]*)|([\w.@]+))$/;
+/** Likewise, a field and the start of a value in its list. */
+const PARTIAL_LIST = /([\w.@]+)(?::|\s+(?:not\s+)?in\s*)\((?:[^(){}]*(?:,|\sor\s))?\s*([^\s(){}",]*)$/i;
 /** The end of an operand of a pattern, and the start of the operator after it. */
 const PARTIAL_OPERATOR = /(?:[})]|\d[a-z]*(?=\s))(\s*)([a-z_>]*)$/i;
 /** Each operator's text, and its meaning. */
@@ -50,9 +52,16 @@ export function addCompletion(input, menu, getWindow) {
   let timer = 0;
   let selected = -1;
 
-  /** @param {string | undefined} field Without it, the names of fields. */
-  const listCandidates = (field) => {
-    const parameters = { ...getWindow(), timeout: TIMEOUT, ...(field && { field, limit: MAX_VALUE_COUNT }) };
+  /**
+   * @param {string | undefined} field Without it, the names of fields.
+   * @param {string} [query] Selects the events whose values are listed.
+   */
+  const listCandidates = (field, query = "") => {
+    const parameters = {
+      ...getWindow(),
+      timeout: TIMEOUT,
+      ...(field && { field, query, limit: String(MAX_VALUE_COUNT) }),
+    };
     const key = JSON.stringify(parameters);
     const fetchCandidates = async () => {
       const { row: rows = [] } = await runQuery(
@@ -88,7 +97,10 @@ export function addCompletion(input, menu, getWindow) {
     const end = input.selectionStart ?? 0;
     const option = Object.assign(createElement("div", "row", ...label), { role: "option" });
     option.onclick = () => {
+      const precedesWord = /^[^\s)},]/.test(input.value.slice(end));
       input.setRangeText(text, end - prefixLength, end, "end");
+      const caret = end - prefixLength + text.length;
+      if (precedesWord && !text.endsWith(" ")) input.setRangeText(" ", caret, caret, "start");
       input.dispatchEvent(new Event("input"));
       if (isFinal) closeMenu();
     };
@@ -112,11 +124,17 @@ export function addCompletion(input, menu, getWindow) {
     const end = input.selectionStart ?? 0;
     if (isBetweenSteps(input.value.slice(0, end)))
       return menu.replaceChildren(...listOperators(input.value.slice(0, end)));
-    const [, field, valuePrefix, namePrefix] = PARTIAL_TERM.exec(input.value.slice(0, end)) ?? [];
+    const [, field, valuePrefix, namePrefix] =
+      PARTIAL_LIST.exec(input.value.slice(0, end)) ?? PARTIAL_TERM.exec(input.value.slice(0, end)) ?? [];
     const prefix = valuePrefix ?? namePrefix;
     if (prefix === undefined) return;
     const ownTimer = timer;
-    const candidates = await listCandidates(field);
+    let candidates = await listCandidates(field);
+    // The row of the events without the field may be among those that the limit keeps.
+    if (field && prefix && candidates.length >= MAX_VALUE_COUNT - 1 && timer === ownTimer) {
+      const query = `${field}~${quoteValue(`(?i)^${escapeRegex(prefix)}`)}`;
+      candidates = [...new Set([...candidates, ...(await listCandidates(field, query))])];
+    }
     if (timer !== ownTimer) return;
     const matches = candidates.filter((candidate) =>
       candidate.toLowerCase().startsWith(prefix.toLowerCase()),
@@ -126,6 +144,7 @@ export function addCompletion(input, menu, getWindow) {
       return createOption([cleanText(match)], field ? text : `${text}:`, prefix.length, Boolean(field));
     });
     menu.replaceChildren(...options);
+    if (matches.length > options.length) menu.lastElementChild?.classList.add("cut");
   };
 
   menu.onmousedown = (event) => event.preventDefault();

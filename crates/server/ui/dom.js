@@ -1,5 +1,7 @@
 // Builds elements. Strings always become text nodes, so log content is never parsed as HTML.
 
+const REFRESH_MILLISECONDS = 10_000;
+
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
  * @param {Tag} tag
@@ -59,5 +61,20 @@ export function highlightText(text, highlighter) {
 export function showError(error) {
   if (error.name === "AbortError") return;
   getElement("error").textContent = error.message;
+  getElement("error").dataset.name = error.name;
   getElement("error").hidden = false;
+}
+
+/**
+ * Calls `refresh` at once, and then at intervals while the tab is visible, until `signal` ends that.
+ * @param {() => Promise<void>} refresh
+ * @param {AbortSignal} signal
+ */
+export async function refreshWhileVisible(refresh, signal) {
+  while (!signal.aborted) {
+    await refresh();
+    await new Promise((resolve) => setTimeout(resolve, REFRESH_MILLISECONDS));
+    if (document.hidden)
+      await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
+  }
 }

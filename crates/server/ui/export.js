@@ -3,7 +3,7 @@
 import { downloadResult } from "./api.js";
 import { createElement, getElement } from "./dom.js";
 import { formatQuantity } from "./format.js";
-import { createNotice } from "./notices.js";
+import { createNotice, replaceFlags } from "./notices.js";
 import { createCoverage } from "./summary.js";
 
 /** @import { Summary } from "./records" */
@@ -41,51 +41,67 @@ function saveFile(file, status, extension) {
 }
 
 /**
- * An export is a query of its own, so it shows its own coverage, or why it failed.
+ * An export is a query of its own, so it shows its own coverage, or why it failed. It outlasts a new search.
  * @param {() => Promise<Node[]>} saveResult Returns the report.
- * @param {AbortSignal} signal
  */
-async function showExport(saveResult, signal) {
-  const output = getElement("export");
-  output.replaceChildren(createElement("div", "muted", "Exporting"));
+async function showExport(saveResult) {
+  clearFinishedExports();
+  const output = createElement("div", "", createElement("div", "muted", "Exporting"));
+  output.ariaBusy = "true";
+  getElement("export").append(output);
+  // A link loads the page again, which would end the export.
+  const confirmUnload = (/** @type {Event} */ event) => event.preventDefault();
+  addEventListener("beforeunload", confirmUnload);
   try {
     output.replaceChildren(...(await saveResult()));
   } catch (error) {
-    if (signal.aborted) return output.replaceChildren();
     const text = `The export failed, and saved nothing: ${/** @type {Error} */ (error).message}`;
     output.replaceChildren(createElement("div", "coverage incomplete failure", text));
   }
+  removeEventListener("beforeunload", confirmUnload);
+  output.ariaBusy = null;
+}
+
+export function clearFinishedExports() {
+  for (const report of getElement("export").querySelectorAll(":scope > :not([aria-busy])")) report.remove();
 }
 
 /**
  * @param {string} command
  * @param {Parameters} query
  * @param {string} noun What the query counts, in the singular.
- * @param {AbortSignal} signal
  */
-export function exportResult(command, query, noun, signal) {
+export function exportResult(command, query, noun) {
   return showExport(async () => {
-    const { file } = await downloadResult(command, { ...query, limit: "all" }, signal);
+    const { file } = await downloadResult(command, { ...query, limit: "all" });
     const summary = await readSummary(file);
     const name = saveFile(file, summary.status, "ndjson");
     const coverage = createCoverage(summary);
     coverage.firstElementChild?.prepend(`Exported ${formatQuantity(summary.returned, noun)} to ${name}: `);
     return [coverage, ...summary.notices.map(createNotice)];
-  }, signal);
+  });
 }
 
 /**
  * CSV has no summary, so the response's headers give the status.
  * @param {string} command
  * @param {Parameters} query
- * @param {AbortSignal} signal
  */
-export function exportTable(command, query, signal) {
+export function exportTable(command, query) {
   return showExport(async () => {
-    const { file, headers } = await downloadResult(command, { ...query, output: "csv" }, signal);
+    const { file, headers } = await downloadResult(command, { ...query, output: "csv" });
     const status = headers.get("Insitu-Status") ?? "unknown";
     const missingNodes = headers.get("Insitu-Missing-Nodes");
-    const text = `Exported to ${saveFile(file, status, "csv")}: ${status.toUpperCase()}${missingNodes ? ` · not covered: ${missingNodes}` : ""}`;
+    // Without a byte order mark, spreadsheets guess another encoding. `text` drops one that is there.
+    const hasMark = file.size >= 3 && (await file.slice(0, 3).text()) === "";
+    const name = saveFile(new Blob([hasMark ? "" : "\ufeff", file], { type: file.type }), status, "csv");
+    const returnedCount = Number(headers.get("Insitu-Returned"));
+    const facts = [
+      `Exported ${returnedCount > 0 ? `${formatQuantity(returnedCount, "result")} ` : ""}to ${name}: ${status.toUpperCase()}`,
+      replaceFlags(headers.get("Insitu-Reason") ?? ""),
+      missingNodes && `not covered: ${missingNodes}`,
+    ];
+    const text = facts.filter(Boolean).join(" · ");
     return [createElement("div", status === "complete" ? "certain" : "coverage incomplete failure", text)];
-  }, signal);
+  });
 }

@@ -1,7 +1,7 @@
 // The fleet screen: each node's health, problems first, and the running queries.
 
 import { callApi, runQuery } from "./api.js";
-import { createButton, createElement, getElement } from "./dom.js";
+import { createButton, createElement, getElement, refreshWhileVisible, showError } from "./dom.js";
 import {
   addMilliseconds,
   formatBytes,
@@ -18,7 +18,6 @@ import { describeWait, listNodes } from "./summary.js";
 
 const COLUMNS = ["node", "health", "services", "index lag", "logs (UTC)", "clock"];
 const RANGE_TIMEOUT = "2s";
-const REFRESH_MILLISECONDS = 10_000;
 /** A filter with more names may not fit in a URL. */
 const MAX_FILTER_NODE_COUNT = 500;
 /** The screen is there to name the silent nodes. */
@@ -81,8 +80,19 @@ export async function showFleet(signal) {
     label: "Nodes",
     getKey: (node) => node.node,
     createRow: (node) => createNodeRow(node, node.services ?? []),
-    select: (node) => details.replaceChildren(listProblems(node).join("\n")),
+    select: ({ node }) => {
+      selectedName = node;
+      showDetails();
+    },
   });
+  let selectedName = "";
+  const showDetails = () =>
+    details.replaceChildren(
+      list.items
+        .filter(({ node }) => node === selectedName)
+        .flatMap(listProblems)
+        .join("\n"),
+    );
   const columns = createElement(
     "div",
     "row node muted",
@@ -97,7 +107,10 @@ export async function showFleet(signal) {
   );
   const showProgress = (/** @type {Progress} */ progress) => {
     state.textContent = `Asking: ${describeWait(progress)}`;
-    if (!header.isConnected && !signal.aborted) getElement("fleet").replaceChildren(state);
+  };
+  const showScreen = () => {
+    header.append(state);
+    if (!signal.aborted) getElement("fleet").replaceChildren(header, running, columns, list.element, details);
   };
   const loadFleet = async () => {
     const [{ node: records = [], summary }, { query: queries = [] }] = await Promise.all([
@@ -121,20 +134,21 @@ export async function showFleet(signal) {
         .map((query) => createQueryRow(query, refreshFleet, signal)),
     );
     state.replaceChildren();
-    header.append(state);
-    if (!header.isConnected)
-      getElement("fleet").replaceChildren(header, running, columns, list.element, details);
+    if (!signal.aborted) getElement("error").hidden = true;
+    if (!header.isConnected) showScreen();
     list.setItems(nodes);
+    showDetails();
   };
   const refreshFleet = () =>
-    loadFleet().catch((error) =>
-      state.replaceChildren(`The refresh failed, so this is outdated: ${error.message}`),
-    );
-  await loadFleet();
-  while (!signal.aborted) {
-    await new Promise((resolve) => setTimeout(resolve, REFRESH_MILLISECONDS));
-    if (!document.hidden && !signal.aborted) await refreshFleet();
-  }
+    loadFleet().catch((error) => {
+      const effect = list.items.length > 0 ? "so this is outdated" : "and is repeated";
+      state.replaceChildren(`The refresh failed, ${effect}: ${error.message}`);
+      if (signal.aborted || list.items.length > 0) return;
+      showError(error);
+      if (!header.isConnected) showScreen();
+    });
+  getElement("fleet").replaceChildren(state);
+  await refreshWhileVisible(refreshFleet, signal);
 }
 
 /**

@@ -52,10 +52,13 @@ function adaptToQuery() {
  */
 function togglePanel(id, isOpen) {
   getElement(id).hidden = !isOpen;
+  // An invalid control would block the form even while it is hidden.
+  if (id === "builder" && !isOpen) getElement(id).replaceChildren();
   getElement(`${id}-toggle`).ariaExpanded = String(isOpen);
 }
 
-function submitForm() {
+/** @param {boolean} [isGraph] Opens the graph, whatever the page shows. */
+function submitForm(isGraph = false) {
   const values = readForm();
   const previous = readUrl();
   const isUnchanged = (/** @type {string} */ name) => values[name] === (previous[name] ?? "");
@@ -65,6 +68,7 @@ function submitForm() {
   if (isUnchanged("group") && !isUnchanged("query")) values.group = "";
   const { command } = detectCommand(values.query);
   if (command !== "traces") values.sort = previous.sort === "duration" ? "" : (previous.sort ?? "");
+  if (isGraph) return navigate({ ...values, view: "graph" });
   const view = previous.view === "graph" && command !== "trace" ? "graph" : "";
   if (!values.query.trim() && !view) values.query = "*";
   if (values.query === previous.query) return navigate({ ...previous, ...NO_SELECTION, ...values });
@@ -80,7 +84,12 @@ export function fillForm(parameters) {
     if (input.type === "checkbox") input.checked = Boolean(parameters[input.name]);
     else input.value = parameters[input.name] ?? "";
   }
-  orderSelect.value = getOrder(parameters);
+  // New lines always come first.
+  orderSelect.disabled =
+    Boolean(parameters.follow) &&
+    !parameters.until &&
+    detectCommand(parameters.query ?? "").command === "search";
+  orderSelect.value = getOrder(orderSelect.disabled ? {} : parameters);
   // An option changes the result, so it is never hidden.
   const hasOptions = OPTION_NAMES.some((name) => parameters[name]);
   togglePanel("options", hasOptions);
@@ -109,6 +118,11 @@ export function setUpForm() {
     event.preventDefault();
     form.requestSubmit();
   });
+  getElement("graph-link").onclick = (event) => {
+    if (event.ctrlKey || event.metaKey || event.shiftKey) return;
+    event.preventDefault();
+    if (form.reportValidity()) submitForm(true);
+  };
   orderSelect.onchange = () => queryInput.value && form.requestSubmit();
   form.onsubmit = (event) => {
     event.preventDefault();

@@ -5,8 +5,11 @@
 const MAX_PREVIEW_LENGTH = 400;
 /** @type {Record<string, number>} */
 const UNIT_MILLISECONDS = { ms: 1, s: 1000, m: 60_000, h: 3_600_000, d: 86_400_000, w: 604_800_000 };
-// biome-ignore lint/suspicious/noControlCharactersInRegex: A terminal's control sequences start with ESC.
-const CONTROL_SEQUENCE = /\x1b\[[0-?]*[ -/]*[@-~]/g;
+/** As in `c.e.Orders#175 TraceID: 85e4… SpanID: f8e1… `. */
+const ID_PREFIX = /^(?:\S{1,200} +)?(?:(?:trace|span)_?id[:=] ?[0-9a-f]{16,32} +)+/i;
+const DURATION_TERM = /([\d.]+)\s*((?:millisecond|second|sec|minute|min|hour|hr|day|week)s?|ms|[smhdw])\s*/gy;
+// biome-ignore lint/suspicious/noControlCharactersInRegex: A terminal's control sequences start with ESC, which a decoded hyperlink lacks.
+const CONTROL_SEQUENCE = /\x1b\[[0-?]*[ -/]*[@-~]|\x1b?\]8;[^;\s]*;[^\s\x07\x1b\\]*(?:\x07|\x1b?\\)/g;
 
 /** @param {string} time */
 export function formatTime(time) {
@@ -63,17 +66,21 @@ export function formatNumber(number) {
 export function formatGroup(group, by = "") {
   const names = by.split(",").map((name) => name.trim());
   const entries = Object.entries(group).sort(([left], [right]) => names.indexOf(left) - names.indexOf(right));
-  return cleanText(entries.map(([, value]) => value ?? "(absent)").join(" "));
+  return cleanText(entries.map(([, value]) => (value === "" ? "(empty)" : (value ?? "(absent)"))).join(" "));
 }
 
 /**
- * The milliseconds of a duration such as `1h30m`, or NaN.
+ * The milliseconds of a duration such as `1h30m` or `1 day`, or NaN.
  * @param {string} [text]
  */
 export function parseDuration(text = "") {
-  const terms = [...text.trim().matchAll(/([\d.]+)(ms|[smhdw])/gy)];
+  const terms = [...text.trim().matchAll(DURATION_TERM)];
   if (terms.map(([term]) => term).join("") !== text.trim() || terms.length === 0) return Number.NaN;
-  return terms.reduce((sum, [, number, unit]) => sum + Number(number) * UNIT_MILLISECONDS[unit], 0);
+  return terms.reduce(
+    (sum, [, number, unit]) =>
+      sum + Number(number) * UNIT_MILLISECONDS[/^m(s|illi)/.test(unit) ? "ms" : unit[0]],
+    0,
+  );
 }
 
 /** @param {number} bytes */
@@ -91,7 +98,7 @@ export function formatBytes(bytes) {
 export function formatMilliseconds(milliseconds) {
   if (milliseconds === null) return "–";
   return Math.abs(milliseconds) < 1000
-    ? `${milliseconds.toFixed(1)} ms`
+    ? `${Number(milliseconds.toFixed(1)).toFixed(1)} ms`
     : `${(milliseconds / 1000).toFixed(2)} s`;
 }
 
@@ -106,7 +113,7 @@ export function getText(line) {
 }
 
 /**
- * Removes color codes, and spells out the characters that would reorder the text around them.
+ * Removes color codes and the targets of hyperlinks, and spells out the characters that would reorder the text around them.
  * @param {string} text
  */
 export function cleanText(text) {
@@ -116,10 +123,18 @@ export function cleanText(text) {
 }
 
 /**
- * The start of the event's message and other fields, on one line.
+ * The start of the event's message and other fields, on one line. A logger's name and IDs that lead the message come last.
  * @param {Line} line
  */
 export function getPreview(line) {
-  const text = `${line.message.split("\n", 1)[0]}  ${line.fields}`.slice(0, MAX_PREVIEW_LENGTH);
-  return cleanText(text).replace(/\p{Cc}+/gu, " ");
+  const [firstLine] = line.message.trimStart().split("\n", 1);
+  const [prefix = ""] = ID_PREFIX.exec(firstLine) ?? [];
+  const parts = [firstLine.slice(prefix.length), line.fields, prefix];
+  const text = cleanText(
+    parts
+      .filter(Boolean)
+      .join("  ")
+      .slice(0, 2 * MAX_PREVIEW_LENGTH),
+  );
+  return text.slice(0, MAX_PREVIEW_LENGTH).replace(/\p{Cc}+/gu, " ");
 }

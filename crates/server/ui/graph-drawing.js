@@ -76,6 +76,18 @@ function positionServices(edges) {
 }
 
 /**
+ * The height nearest to `y` at which an edge passes the column at `x` outside its boxes.
+ * @param {Map<string, {x: number, y: number}>} positions
+ * @param {number} x
+ * @param {number} y
+ */
+function findLane(positions, x, y) {
+  const centers = [...positions.values()].flatMap((box) => (box.x === x ? box.y + BOX_HEIGHT / 2 : []));
+  const center = centers.find((center) => Math.abs(center - y) < ROW_HEIGHT / 2);
+  return center === undefined ? y : center + (y < center ? -ROW_HEIGHT : ROW_HEIGHT) / 2;
+}
+
+/**
  * @param {Edge[]} edges At least one.
  * @param {(edge: Edge) => {href: string, title: string}} describeEdge
  * @param {(service: string) => void} selectService
@@ -87,7 +99,22 @@ export function drawGraph(edges, describeEdge, selectService) {
     const [from, to] = [edge.caller, edge.callee].map((service) => positions.get(service) ?? { x: 0, y: 0 });
     const [startX, startY, endY] = [from.x + BOX_WIDTH, from.y + BOX_HEIGHT / 2, to.y + BOX_HEIGHT / 2];
     const bend = (COLUMN_WIDTH - BOX_WIDTH) * 0.7;
-    const d = `M${startX} ${startY}C${startX + bend} ${startY} ${to.x - bend} ${endY} ${to.x - 6} ${endY}`;
+    let [d, x, y] = [`M${startX} ${startY}`, startX, startY];
+    // An edge that closes a cycle runs back through the columns of both its ends.
+    const direction = to.x > from.x ? 1 : -1;
+    const [first, end] = direction > 0 ? [from.x + COLUMN_WIDTH, to.x] : [from.x, to.x - COLUMN_WIDTH];
+    let startBend = bend;
+    for (let left = first; left !== end; left += direction * COLUMN_WIDTH) {
+      const lane = findLane(
+        positions,
+        left,
+        startY + ((endY - startY) * (left - from.x)) / (to.x - from.x || 1),
+      );
+      const entry = direction > 0 ? left : left + BOX_WIDTH;
+      d += `C${x + startBend} ${y} ${entry - direction * bend} ${lane} ${entry} ${lane}h${direction * BOX_WIDTH}`;
+      [x, y, startBend] = [entry + direction * BOX_WIDTH, lane, direction * bend];
+    }
+    d += `C${x + startBend} ${y} ${to.x - bend} ${endY} ${to.x - 6} ${endY}`;
     const { href, title } = describeEdge(edge);
     const classes = [
       "edge",

@@ -6,10 +6,10 @@ import { exportTable } from "./export.js";
 import { cleanText, formatCount, formatMilliseconds, formatQuantity, formatShare } from "./format.js";
 import { drawGraph, isFailing } from "./graph-drawing.js";
 import { detectCommand, formatTerm } from "./query-text.js";
-import { createCoverage, createSummary, describeWait } from "./summary.js";
-import { createLink, formatUrl, navigate, pickOptions, readUrl, updateUrl } from "./url.js";
+import { createCoverage, createSummary, describeWait, finishSummary, hasLoss } from "./summary.js";
+import { createLink, createPermalink, formatUrl, navigate, pickOptions, readUrl, updateUrl } from "./url.js";
 
-/** @import { Edge, Result } from "./records" */
+/** @import { Edge, Result, Summary } from "./records" */
 /** @import { Parameters } from "./url.js" */
 
 /** About as many fit on a screen. */
@@ -42,8 +42,9 @@ function getEdgeTarget(query, edge, { filter = "", bound = "" } = {}) {
 /**
  * @param {Parameters} query
  * @param {Edge} edge
+ * @param {string} mark Follows each figure.
  */
-function createEdgeRow(query, edge) {
+function createEdgeRow(query, edge, mark) {
   const { caller, callee, count, error_count, inferred_count, estimated, value } = edge;
   const formatEstimate = (/** @type {number} */ number) => `${estimated ? "≈" : ""}${formatCount(number)}`;
   const name = createLink(cleanText(`${caller} → ${callee}`), getEdgeTarget(query, edge));
@@ -62,10 +63,10 @@ function createEdgeRow(query, edge) {
   });
   const cells = [
     [name, inferred],
-    [formatEstimate(count)],
-    [error_count > 0 ? errors : "0"],
-    [formatMilliseconds(value?.p50 ?? null)],
-    [value ? slowest : "–"],
+    [formatEstimate(count), mark],
+    [error_count > 0 ? errors : "0", mark],
+    [formatMilliseconds(value?.p50 ?? null), mark],
+    [value ? slowest : "–", mark],
   ];
   return createElement("tr", "", ...cells.map((cell) => createElement("td", "", ...cell)));
 }
@@ -78,19 +79,22 @@ function createEdgeRow(query, edge) {
 function showEdges(query, result, drawnCount = DEFAULT_DRAWN_EDGE_COUNT) {
   const { service } = readUrl();
   const selectService = (/** @type {string} */ name) => {
+    history.pushState(history.state, "");
     updateUrl({ service: name === service ? "" : name });
     showEdges(query, result);
   };
   const edges = (result.edge ?? [])
     .filter(({ caller, callee }) => !service || [caller, callee].includes(service))
     .sort((left, right) => Number(isFailing(right)) - Number(isFailing(left)));
+  const mark = hasLoss(result.summary) ? "?" : "";
   const describeEdge = (/** @type {Edge} */ edge) => ({
     href: formatUrl(getEdgeTarget(query, edge)),
     title: cleanText(
-      `${edge.caller} → ${edge.callee}: ${edge.estimated ? "about " : ""}${formatQuantity(edge.count, "call")}, ${formatShare(edge.error_count / edge.count)} with errors, p99 ${formatMilliseconds(edge.value?.p99 ?? null)}`,
+      `${edge.caller} → ${edge.callee}: ${edge.estimated ? "about " : ""}${formatQuantity(edge.count, "call")}, ${formatShare(edge.error_count / edge.count)} with errors, p99 ${formatMilliseconds(edge.value?.p99 ?? null)}${mark && ", in the covered logs"}`,
     ),
   });
   const notes = [
+    mark && "?: only the covered logs are counted, so an edge may be missing, or fail without being red.",
     edges.some(({ estimated }) => estimated) && "Estimated from a sample, which may lack rare calls.",
     edges.length > drawnCount && `Only ${drawnCount} are drawn: the failing and the most frequent.`,
     edges.length > MAX_LISTED_EDGE_COUNT && `Only ${formatCount(MAX_LISTED_EDGE_COUNT)} are listed.`,
@@ -120,7 +124,7 @@ function showEdges(query, result, drawnCount = DEFAULT_DRAWN_EDGE_COUNT) {
     "table",
     "",
     createElement("tr", "muted", ...COLUMNS.map((name) => createElement("th", "", name))),
-    ...edges.slice(0, MAX_LISTED_EDGE_COUNT).map((edge) => createEdgeRow(query, edge)),
+    ...edges.slice(0, MAX_LISTED_EDGE_COUNT).map((edge) => createEdgeRow(query, edge, mark)),
   );
   const parts = [drawing, table].map((part) => createElement("div", "scroll", part));
   getElement("results").replaceChildren(header, createElement("div", "graph-parts", ...parts));
@@ -148,9 +152,11 @@ export async function showGraph(parameters, signal) {
   const revisions = streamRevisions("graph", { ...query, revisions: "true" }, signal, (record) => {
     progress.textContent = `Searching: ${describeWait(record)}`;
   });
+  /** @type {Summary | undefined} */
+  let summary;
   try {
     for await (const result of revisions) {
-      const { summary } = result;
+      summary = result.summary;
       getElement("coverage").replaceChildren(createCoverage(summary));
       if (summary.status === "refused") return;
       getElement("summary").replaceChildren(...createSummary({ ...summary, first_seen: undefined }, "trace"));
@@ -159,11 +165,17 @@ export async function showGraph(parameters, signal) {
         since: summary.query.since ?? "all",
         until: summary.query.until ?? summary.coverage.until,
       };
+      const { since, until } = fixedQuery;
+      getElement("summary")
+        .querySelector(".muted")
+        ?.after(createPermalink(() => ({ since, until })));
       showEdges(fixedQuery, result);
-      const saveEdges = createButton("CSV", () => exportTable("graph", fixedQuery, signal));
+      const saveEdges = createButton("CSV", () => exportTable("graph", fixedQuery));
       getElement("actions").replaceChildren(parameters.query ? listResults : "", saveEdges);
     }
   } finally {
     if (!signal.aborted) progress.replaceChildren();
+    if (!signal.aborted && summary?.final === false)
+      getElement("coverage").replaceChildren(createCoverage(finishSummary(summary, "the query failed")));
   }
 }

@@ -33,6 +33,18 @@ function formatRowCount({ count, partial }) {
 }
 
 /**
+ * The lines with the figures of `row`, and with those of its earlier period.
+ * @param {Row} row
+ * @param {string} command
+ */
+function createDetails(row, command) {
+  return [
+    listFigures(row, command),
+    row.previous ? [`earlier ${formatRowCount(row.previous)}`, ...listFigures(row.previous, command)] : [],
+  ].flatMap((texts) => (texts.length > 0 ? createElement("div", "details muted", texts.join(" · ")) : []));
+}
+
+/**
  * The control that orders the groups of `stats`.
  * @param {Parameters} changes
  */
@@ -70,12 +82,7 @@ export function showGroups(queries, links, { id, title, limit, changes }, axis) 
   const createGroup = (row, { row: rows = [], summary: { count } }, isLast) => {
     const name = formatGroup(row.group, changes.by);
     const figures = [formatRowCount(row), formatShare(row.count / (count.total || 1))];
-    const details = [
-      listFigures(row, queries.command),
-      row.previous
-        ? [`earlier ${formatRowCount(row.previous)}`, ...listFigures(row.previous, queries.command)]
-        : [],
-    ].flatMap((texts) => (texts.length > 0 ? createElement("div", "details muted", texts.join(" · ")) : []));
+    const details = createDetails(row, queries.command);
     if (!isLast || row.count === 0)
       return createElement("div", "group", createFacet(name, figures), ...details);
     const candidates = listGroupCandidates(queries.command, queries.query.query, row, rows, count.total);
@@ -122,7 +129,7 @@ export function showGroups(queries, links, { id, title, limit, changes }, axis) 
     const parameters = isSearch
       ? { ...changes, since: offset ? axis.since : queries.query.since }
       : { by, value };
-    return exportTable(command, { ...queries.query, ...parameters }, queries.signal);
+    return exportTable(command, { ...queries.query, ...parameters });
   };
   return queries.showChart(
     id,
@@ -141,5 +148,29 @@ export function showGroups(queries, links, { id, title, limit, changes }, axis) 
           : "",
       ];
     },
+  );
+}
+
+/**
+ * Shows the share, the percentiles and the distinct values of the whole window.
+ * @param {ChartQueries} queries
+ * @param {Parameters} changes The parameters of `stats`, without `by`.
+ * @param {TimeWindow} axis
+ */
+export function showTotals(queries, changes, axis) {
+  const subjects = [changes.share, changes.value, changes.distinct].filter(Boolean).join(" · ");
+  return queries.showChart(
+    "groups",
+    `In the whole window: ${subjects}`,
+    (listener) => loadRows(queries, changes, axis, listener),
+    ({ row: rows = [] }) =>
+      rows.map((row) =>
+        createElement(
+          "div",
+          "group",
+          createFacet("all results", [formatRowCount(row)]),
+          ...createDetails(row, queries.command),
+        ),
+      ),
   );
 }

@@ -7,6 +7,8 @@ import { findMedianLogStart } from "./summary.js";
 /** @import { Row, Summary, TimeWindow } from "./records" */
 
 const MAX_BUCKET_COUNT = 150;
+/** The buckets may be this much narrower, so that their width divides an offset. */
+const MAX_NARROWING_FACTOR = 4;
 const MIN_MERGED_BUCKET_COUNT = 30;
 const STEPS_IN_SECONDS = [0.01, 0.1, 1, 2, 5, 10, 30, 60, 120, 300, 600, 1800, 3600, 7200, 21600, 86400];
 
@@ -22,7 +24,14 @@ export function chooseStep({ since, until }, preferredStep, offset, maxBucketCou
     (step) => step >= minStep,
   );
   const day = 86_400_000;
-  return steps.find((step) => offset % step === 0) ?? steps[0] ?? Math.ceil(minStep / day) * day;
+  const narrowerSteps = STEPS_IN_SECONDS.map((seconds) => 1000 * seconds)
+    .filter((step) => offset > 0 && step >= minStep / MAX_NARROWING_FACTOR)
+    .reverse();
+  return (
+    [...steps, ...narrowerSteps].find((step) => offset % step === 0) ??
+    steps[0] ??
+    Math.ceil(minStep / day) * day
+  );
 }
 
 /** The buckets of a window, and the counts of the page's query in them. */

@@ -40,7 +40,7 @@ export function showInspector(line, highlighter, signal, needsMargin = false) {
   const hasContext = linked.line === line.id && Boolean(linked.context);
   updateUrl({ line: line.id, time: line.time, context: "" });
   const text = getText(line);
-  const fields = createElement("div", "fields");
+  const fields = Object.assign(createElement("div", "fields"), { ariaBusy: "true" });
   const body = createElement(
     "div",
     "scroll",
@@ -89,7 +89,10 @@ export function showInspector(line, highlighter, signal, needsMargin = false) {
   decodeFields(text, signal)
     .then((decoded) => (decoded.length > 0 ? decoded : fetchColumns(line, signal).catch(() => [])))
     .then((decoded) => appendFieldRows(fields, decoded, needsMargin))
-    .catch(showError);
+    .catch(showError)
+    .finally(() => {
+      fields.ariaBusy = "false";
+    });
 }
 
 /**

@@ -1,7 +1,7 @@
 // The list of a filter's lines.
 
 import { createElement, getElement, highlightText } from "./dom.js";
-import { addMilliseconds, formatRowTime, getPreview } from "./format.js";
+import { addMilliseconds, cleanText, formatRowTime, getPreview } from "./format.js";
 import { fetchContext, showInspector } from "./inspector.js";
 import { List } from "./list.js";
 import { navigate, readUrl } from "./url.js";
@@ -37,6 +37,10 @@ export class LineView {
 
   /** @param {Result} result */
   async showRevision({ line: lines = [], summary }) {
+    this.list.element.classList.toggle(
+      "one-node",
+      lines.every(({ node }) => node === lines[0].node),
+    );
     this.list.setItems(lines);
     const linked = lines.find((line) => line.id === this.#linkedId);
     if (linked) {
@@ -47,8 +51,16 @@ export class LineView {
     }
   }
 
-  /** @param {boolean} isLimited The result has more lines than it lists. */
-  async #findLinkedLine(isLimited) {
+  /** Opens the line of the page's URL, if any, in a list that has no revisions. */
+  async openLinkedLine() {
+    if (this.#linkedId) await this.#findLinkedLine(false, "");
+  }
+
+  /**
+   * @param {boolean} isLimited The result has more lines than it lists.
+   * @param {string} note Is shown with the line.
+   */
+  async #findLinkedLine(isLimited, note = "The linked line is not among the listed results.") {
     const parameters = readUrl();
     const { time, until } = parameters;
     const radius = Math.floor((Date.parse(until) - Date.parse(time)) / 4);
@@ -60,7 +72,7 @@ export class LineView {
     const [line] = result.line ?? [];
     if (line) this.#inspect(line);
     getElement("link-note").textContent = line
-      ? "The linked line is not among the listed results."
+      ? note
       : "The linked line cannot be opened: its node did not return it.";
   }
 }
@@ -70,12 +82,20 @@ export class LineView {
  * @param {RegExp | undefined} highlighter
  */
 function createLineRow(line, highlighter) {
-  return createElement(
+  const preview = getPreview(line);
+  const row = createElement(
     "div",
     "row line",
     createElement("span", "time muted", formatRowTime(line.time)),
     createElement("span", `level level-${line.level}`, line.level ?? ""),
-    createElement("span", "source muted", createElement("span", "service", `${line.service} `), line.node),
-    createElement("span", "text", highlightText(getPreview(line), highlighter)),
+    createElement(
+      "span",
+      "source muted",
+      createElement("span", "service", `${line.service} `),
+      createElement("span", "node", line.node),
+    ),
+    createElement("span", "text", highlightText(preview, highlighter)),
   );
+  row.title = `${cleanText(line.service)} on ${line.node}\n${preview}`;
+  return row;
 }

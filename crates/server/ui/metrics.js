@@ -2,7 +2,7 @@
 
 import { createElement, createSvgElement } from "./dom.js";
 import { formatGroup, formatMilliseconds, formatNumber, formatShare, formatTime } from "./format.js";
-import { createBuckets } from "./histogram.js";
+import { createAxis, createBuckets } from "./histogram.js";
 
 /** @import { TimeGrid } from "./histogram.js" */
 /** @import { Figures, Row } from "./records" */
@@ -25,13 +25,13 @@ export function getValueFormat(command) {
 /**
  * The line through `values`, with a break at each bucket that has none.
  * @param {(number | undefined)[]} values
- * @param {number} maxValue
+ * @param {number[]} range The values at the bottom and at the top.
  * @param {string} className
  */
-function createLine(values, maxValue, className) {
+function createLine(values, [bottom, top], className) {
   const commands = values.map((value, index) => {
     if (value === undefined) return "";
-    const point = `${index + 0.5} ${HEIGHT * (1 - value / maxValue)}`;
+    const point = `${index + 0.5} ${(HEIGHT * (top - value)) / (top - bottom || 1)}`;
     return values[index - 1] === undefined ? `M${point}h0` : `L${point}`;
   });
   return createSvgElement("path", { class: className, d: commands.join("") });
@@ -57,10 +57,11 @@ function createChart(title, seriesList, formatValue, grid, zoom) {
     };
   });
   const values = lines.flatMap((line) => [...line.values, ...line.earlier]).flatMap((value) => value ?? []);
-  const maxValue = Math.max(0, ...values);
+  const [minValue, maxValue] = [Math.min(0, ...values), Math.max(...values)];
+  const range = [minValue, Math.max(0, maxValue) || Number(minValue === 0)];
   const paths = lines.flatMap((line, index) => [
-    createLine(line.earlier, maxValue || 1, `series-${index} earlier`),
-    createLine(line.values, maxValue || 1, `series-${index}`),
+    createLine(line.earlier, range, `series-${index} earlier`),
+    createLine(line.values, range, `series-${index}`),
   ]);
   const chart = createBuckets(grid, title, zoom, (index) => {
     const describeValue = (/** @type {number | undefined} */ value, /** @type {Figures=} */ figures) =>
@@ -83,7 +84,9 @@ function createChart(title, seriesList, formatValue, grid, zoom) {
     createElement(
       "span",
       "muted",
-      values.length > 0 ? `peak ${formatValue(maxValue)} · per ${grid.step / 1000} s` : "no values",
+      values.length > 0
+        ? `${minValue < 0 ? `low ${formatValue(minValue)} · ` : ""}peak ${formatValue(maxValue)} · per ${grid.step / 1000} s`
+        : "no values",
     ),
     ...lines.map(({ name }, index) => createElement("span", `series-${index}`, `━ ${name}`)),
     lines.some(({ buckets }) => buckets.some((row) => row?.previous))
@@ -117,5 +120,5 @@ export function createMetrics(rows, { by, share, value }, command, grid, zoom) {
     share ? createChart(`Share of ${share}${suffix}`, shares, formatShare, grid, zoom) : "",
     value ? createChart(valueTitle + suffix, percentiles, getValueFormat(command), grid, zoom) : "",
   ];
-  return [createElement("div", "figures", ...charts)];
+  return [createElement("div", "figures", ...charts, createAxis(grid))];
 }

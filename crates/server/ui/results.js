@@ -3,7 +3,7 @@
 import { streamRevisions } from "./api.js";
 import { ChartQueries } from "./chart-queries.js";
 import { showCharts } from "./charts.js";
-import { createButton, createElement, getElement, showError } from "./dom.js";
+import { createButton, getElement, showError } from "./dom.js";
 import { exportResult, exportTable } from "./export.js";
 import { findLogRange } from "./fleet.js";
 import { followLines } from "./follow.js";
@@ -11,12 +11,20 @@ import { getOrder } from "./form.js";
 import { addMilliseconds, formatTime } from "./format.js";
 import { LineView } from "./line-view.js";
 import { createNotice } from "./notices.js";
+import { listStepFilters } from "./pattern-text.js";
 import { createHighlighter, detectCommand, findPossibleId, quoteValue } from "./query-text.js";
-import { createCoverage, createSummary, describeWait, listLogStarts } from "./summary.js";
+import {
+  createCoverage,
+  createSummary,
+  describeWait,
+  finishSummary,
+  listLogStarts,
+  listNodes,
+} from "./summary.js";
 import { TraceView } from "./trace-view.js";
 import {
   createLink,
-  formatUrl,
+  createPermalink,
   getLookupTarget,
   NO_SELECTION,
   navigate,
@@ -54,6 +62,14 @@ export class ResultPage {
    * server has resolved that, and empty if an end would leave out events that are dated ahead.
    */
   #end;
+  /** The time just after the newest event, if that has left the window without an end. */
+  #openEnd = "";
+  /** The revision that is on the screen. @type {Result | undefined} */
+  #shownResult;
+  /** The nodes that the charts may lack, since the result did when they were asked for. @type {string[]} */
+  #unchartedNodes = [];
+  /** The query has been repeated for a node that had returned when the charts were asked for. */
+  #isRepeated = false;
 
   /**
    * @param {Parameters} parameters
@@ -78,6 +94,7 @@ export class ResultPage {
     getElement("main").className = this.#command;
     const hasMetrics = Boolean(parameters.share || parameters.value) && !parameters.follow;
     getElement("metrics").classList.toggle("expected", hasMetrics);
+    getElement("metrics").classList.toggle("paired", Boolean(parameters.share && parameters.value));
   }
 
   /** @returns {Promise<void>} */
@@ -109,8 +126,7 @@ export class ResultPage {
       }
     } catch (error) {
       if (signal.aborted) return;
-      getElement("progress").replaceChildren();
-      getElement("actions").replaceChildren();
+      this.#finishEarly("", "the query failed");
       throw error;
     }
   }
@@ -118,6 +134,7 @@ export class ResultPage {
   /** Only a search without an end can be followed. */
   follow() {
     if (!(this.#view instanceof LineView) || this.#query.until) return this.run();
+    this.#view.openLinkedLine().catch(showError);
     return followLines(this.#view.list, this.#query, this.#signal);
   }
 
@@ -127,29 +144,54 @@ export class ResultPage {
    * @param {AbortSignal} signal
    */
   async #findLaterEnd(signal) {
-    const query = this.#command === "search" ? this.#query.query : "*";
+    const filters = this.#command === "search" ? [] : listStepFilters(this.#query.query);
+    const query = filters.map((filter) => `(${filter.trim() || "*"})`).join(" or ") || this.#query.query;
     const { nodes, extract } = this.#query;
     const parameters = { query, nodes, extract, since: this.#end, limit: "1", revisions: "true" };
     for await (const { line: [newest] = [], summary } of streamRevisions("search", parameters, signal)) {
       const lead = newest ? Date.parse(newest.time) - Date.parse(summary.coverage.until) : 0;
       if (lead <= MIN_CLOCK_LEAD_MILLISECONDS) break;
-      return lead <= MAX_CLOCK_LEAD_MILLISECONDS ? addMilliseconds(newest.time, 1) : "";
+      if (lead <= MAX_CLOCK_LEAD_MILLISECONDS) return addMilliseconds(newest.time, 1);
+      this.#openEnd = addMilliseconds(newest.time, 1);
+      return "";
     }
     return undefined;
   }
 
   #cancel() {
     this.#running.abort();
-    this.#charts.abort();
-    getElement("progress").textContent = "Cancelled";
+    this.#finishEarly("Cancelled", "cancelled");
+  }
+
+  /**
+   * Shows the last revision as the final one.
+   * @param {string} progress
+   * @param {string} reason Why the pending nodes are missing.
+   */
+  #finishEarly(progress, reason) {
+    getElement("progress").textContent = progress;
     getElement("actions").replaceChildren();
+    if (!this.#shownResult) return;
+    const { summary } = this.#shownResult;
+    if (!summary.final) {
+      this.#charts.abort();
+      this.#chartedState = "";
+      for (const element of getElement("result").querySelectorAll(".waiting")) element.remove();
+      this.#showCoverage(finishSummary(summary, reason));
+    }
+    this.#showActions(summary, fixWindow(this.#shownResult));
   }
 
   /** @param {Result} result */
   async #showRevision(result) {
     const { summary } = result;
+    this.#shownResult = summary.status === "refused" ? undefined : result;
     this.#showCoverage(summary);
     getElement("summary").replaceChildren(...createSummary(summary, this.#getNoun(), getOrder(this.#order)));
+    if (this.#openEnd) {
+      const text = `An event is dated ahead, at ${formatTime(this.#openEnd)} UTC, so the window has no end: the charts, More, Export and the permalink also have what is written later.`;
+      getElement("summary").append(createNotice(text));
+    }
     if (summary.final) getElement("progress").replaceChildren();
     await this.#view.showRevision(result);
     this.#signal.throwIfAborted();
@@ -160,12 +202,20 @@ export class ResultPage {
       .querySelector(".muted")
       ?.after(createPermalink(() => (this.#command === "trace" ? {} : this.#getQueryWindow(window))));
     if (!summary.final) return;
+    this.#showActions(summary, window);
+    if (summary.count.total === 0) await this.#suggestQuery(summary);
+  }
+
+  /**
+   * @param {Summary} summary
+   * @param {TimeWindow} window The result of `fixWindow`.
+   */
+  #showActions(summary, window) {
     // A node that is not covered may have matches after the newest that is known.
     // An end would also limit the timelines and absences of a pattern.
     const hasNewest = this.#listsNewestLines() && summary.status === "complete" && summary.returned > 0;
     const until = hasNewest ? window.until : (summary.query.until ?? "");
     getElement("actions").replaceChildren(...this.#createActions(summary, { since: window.since, until }));
-    if (summary.count.total === 0) await this.#suggestQuery(summary);
   }
 
   /** @param {TimeWindow} window The result of `fixWindow`. */
@@ -191,15 +241,19 @@ export class ResultPage {
   }
 
   /**
-   * Asks for the charts with the first revision, and again with each final one that has another count or coverage.
+   * Asks for the charts with the first revision, and again with each that has lost a node, or is final and has another
+   * count or coverage.
    * @param {Summary} summary
    * @param {TimeWindow} window
    */
   async #updateCharts(summary, window) {
     const { final, status, count, coverage, first_seen } = summary;
     const state = JSON.stringify([status, count.total, coverage.nodes.map((node) => node.status)]);
-    if (this.#chartedState === state || (this.#chartedState && !final)) return;
+    const absentNodes = listNodes(summary, "pending", "missing");
+    const hasLostNode = !new Set(absentNodes).isSubsetOf(new Set(this.#unchartedNodes));
+    if (this.#chartedState === state || (this.#chartedState && !final && !hasLostNode)) return;
     this.#chartedState = state;
+    this.#unchartedNodes = absentNodes;
     this.#charts.abort();
     this.#charts = new AbortController();
     const signal = AbortSignal.any([this.#signal, this.#charts.signal]);
@@ -216,7 +270,14 @@ export class ResultPage {
       }
     }
     const query = { ...this.#query, ...this.#getQueryWindow(window), limit: "" };
-    await showCharts(new ChartQueries(this.#command, query, summary, signal), { ...window, since });
+    const queries = new ChartQueries(this.#command, query, summary, signal);
+    const includeNodes = () => {
+      if (!final || this.#isRepeated || signal.aborted) return;
+      this.#isRepeated = true;
+      this.run().catch(showError);
+    };
+    const [, until] = [this.#openEnd, window.until].sort();
+    await showCharts(queries, { since, until }, includeNodes);
   }
 
   /**
@@ -254,9 +315,9 @@ export class ResultPage {
         createChangeButton("Durations", { value: "duration" }),
       returned < count.total && createButton("More", showMore),
       count.total > 0 &&
-        createExportButton("Export", () => exportResult(this.#command, query, this.#getNoun(), this.#signal)),
+        createExportButton("Export", () => exportResult(this.#command, query, this.#getNoun())),
       count.total > 0 &&
-        createExportButton("CSV", () => exportTable(this.#command, { ...query, limit: "all" }, this.#signal)),
+        createExportButton("CSV", () => exportTable(this.#command, { ...query, limit: "all" })),
       this.#command === "search" &&
         createChangeButton("Follow", { until: "", reverse: "", follow: "true" }, "live"),
     ];
@@ -334,19 +395,4 @@ function fixWindow({ line = [], trace = [], summary: { query, coverage } }) {
 /** @param {Progress} progress */
 function showProgress(progress) {
   getElement("progress").textContent = `Searching: ${describeWait(progress)}`;
-}
-
-/**
- * A link that takes the selection from the page's URL at the moment when it is used.
- * @param {() => Parameters | TimeWindow} getWindow
- */
-function createPermalink(getWindow) {
-  const link = Object.assign(createElement("a", "", "permalink"), { id: "permalink" });
-  const updateLink = () => {
-    link.href = formatUrl({ ...readUrl(), ...getWindow() });
-  };
-  updateLink();
-  link.onpointerenter = link.onfocus = updateLink;
-  getElement("main").onclick = getElement("main").onkeydown = updateLink;
-  return link;
 }

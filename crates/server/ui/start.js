@@ -1,7 +1,7 @@
 // The start screen: the team's saved queries with their alerts, and examples.
 
 import { fetchJson } from "./api.js";
-import { createElement, getElement } from "./dom.js";
+import { createElement, getElement, refreshWhileVisible, showError } from "./dom.js";
 import { formatCount, formatGroup, formatTime } from "./format.js";
 import { createNotice } from "./notices.js";
 import { createLink, decodeParameters } from "./url.js";
@@ -41,7 +41,21 @@ export function showExamples() {
 }
 
 /** @param {AbortSignal} signal */
-export async function showSavedQueries(signal) {
+export function showSavedQueries(signal) {
+  const saved = getElement("saved");
+  const failure = createNotice("");
+  const showFailure = (/** @type {Error} */ error) => {
+    if (signal.aborted) return;
+    if (!saved.hasChildNodes()) return showError(error);
+    failure.textContent = `The refresh failed, so the alerts' states are unknown: ${error.message}`;
+    for (const state of saved.querySelectorAll(".alert-state")) state.remove();
+    saved.firstElementChild?.after(failure);
+  };
+  return refreshWhileVisible(() => loadSavedQueries(signal).catch(showFailure), signal);
+}
+
+/** @param {AbortSignal} signal */
+async function loadSavedQueries(signal) {
   /** @type {{queries: SavedQuery[], error: string | null}} */
   const { queries, error } = await fetchJson("saved", signal);
   const isFiring = (/** @type {SavedQuery} */ { alert }) => Number(Boolean(alert?.firing.length));
@@ -84,10 +98,12 @@ function describeAlert({ condition, evaluated, count, firing, problem }) {
     `${state}: ${condition}`,
     groups.join(", "),
     firing.length > NAMED_GROUP_COUNT && `+${formatCount(firing.length - NAMED_GROUP_COUNT)} more`,
-    evaluated && count !== null && `counted ${formatCount(count)} at ${formatTime(evaluated)} UTC`,
+    evaluated &&
+      count !== null &&
+      `counted ${formatCount(count)}${problem ? " in the covered logs" : ""} at ${formatTime(evaluated)} UTC`,
   ];
   return [
-    createElement("div", className, facts.filter(Boolean).join(" · ")),
+    createElement("div", `alert-state ${className}`, facts.filter(Boolean).join(" · ")),
     problem ? createNotice(problem) : "",
   ];
 }

@@ -8,14 +8,16 @@ import { createNotice, replaceFlags } from "./notices.js";
 
 const NAMED_NODE_COUNT = 5;
 const NAMED_SERVICE_COUNT = 3;
+const LOSS_KINDS = ["failed_nodes", "truncated", "deleted_logs"];
 
 /**
  * @param {Summary} summary
  * @param {string} noun What the query counts, in the singular.
  * @param {string} [order] The adjective for the listed results, if they are those that the query counts.
  */
-export function createSummary({ count, returned, first_seen, notices, stats, query }, noun, order) {
-  const total = `${formatQuantity(count.total, noun)}${count.exact ? "" : " in the covered logs"}`;
+export function createSummary({ status, count, returned, first_seen, notices, stats, query }, noun, order) {
+  const scope = count.estimate && status === "complete" ? " in the sample" : " in the covered logs";
+  const total = `${formatQuantity(count.total, noun)}${count.exact ? "" : scope}`;
   const facts = [
     count.estimate && `an estimated ${formatCount(count.estimate.value)} in the whole window`,
     count.possible > 0 && `${formatCount(count.certain)} certain, ${formatCount(count.possible)} possible`,
@@ -67,6 +69,29 @@ export function createCoverage({ status, final, reason, query, coverage, groups 
 }
 
 /**
+ * The final form of the last revision of a query that has ended early.
+ * @param {Summary} summary
+ * @param {string} reason Why the pending nodes are missing.
+ * @returns {Summary}
+ */
+export function finishSummary(summary, reason) {
+  const nodes = summary.coverage.nodes.map(
+    (node) =>
+      /** @type {NodeCoverage} */ (node.status === "pending" ? { ...node, status: "missing", reason } : node),
+  );
+  const status = summary.status === "complete" ? "partial" : summary.status;
+  return { ...summary, final: true, status, coverage: { ...summary.coverage, nodes } };
+}
+
+/**
+ * Whether the result lacks logs that its user may read, so that any of its figures may be wrong.
+ * @param {Summary} summary
+ */
+export function hasLoss({ status, caveats = [] }) {
+  return status !== "complete" || caveats.some(({ kind }) => LOSS_KINDS.includes(kind));
+}
+
+/**
  * The time of the `deleted` gaps, which need not make their nodes partial. Empty if there is none.
  * @param {NodeCoverage[]} nodes
  */
@@ -87,20 +112,17 @@ export function createCoverageNote(summary, shownNotices = [], isWaiting = false
   const { status, reason, coverage, notices } = summary;
   const failed = listFailedNodes(coverage.nodes).map(({ node }) => node);
   const pending = isWaiting ? listNodes(summary, "pending") : [];
-  const facts = [
-    status.toUpperCase(),
-    reason,
-    failed.length > 0 && `not covered: ${formatNodes(failed)}`,
-    pending.length > 0 && `waiting for ${formatNodes(pending)}`,
-  ];
+  const facts = [status.toUpperCase(), reason, failed.length > 0 && `not covered: ${formatNodes(failed)}`];
   const texts = notices.filter((notice) => !shownNotices.includes(notice));
   if (status !== "complete") texts.unshift(facts.filter(Boolean).join(" · "));
   const lines = texts.map((text) => createElement("div", "", replaceFlags(text)));
+  if (pending.length > 0)
+    lines[0]?.append(createElement("span", "waiting", ` · waiting for ${formatNodes(pending)}`));
   return lines.length > 0 ? createElement("div", "notice", ...lines) : "";
 }
 
 /** @param {string[]} names */
-function formatNodes(names) {
+export function formatNodes(names) {
   const rest = names.length > NAMED_NODE_COUNT ? `+${formatCount(names.length - NAMED_NODE_COUNT)} more` : [];
   return [names.slice(0, NAMED_NODE_COUNT), rest].flat().join(", ");
 }

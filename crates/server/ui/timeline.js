@@ -96,6 +96,7 @@ function describeTrace(trace) {
   const warnings = [
     trace.reason && `possible: ${replaceFlags(trace.reason)}`,
     trace.truncated && "truncated",
+    events.some((event) => event.possible_first_error) && "the failure may have begun at any error with a ?",
     trace.whole === false && "may lack the events of nodes or times that are not covered",
   ];
   return [
@@ -146,10 +147,11 @@ function createSpanRow({ span, events }, traceDuration) {
 function createEventRow(event, span, highlighter) {
   return createElement(
     "div",
-    `row event${event.matched ? " matched" : ""}${event.first_error || event.possible_first_error ? " first-error" : ""}`,
+    `row event${event.matched ? " matched" : ""}${event.first_error || event.possible_first_error ? " first-error" : ""}${event.possible_first_error ? " undecided" : ""}`,
     createIndent(span),
     createElement("span", "offset muted", `+${formatMilliseconds(event.offset_ms ?? 0)}`),
     createElement("span", `level level-${event.level}`, event.level ?? ""),
+    event.possible_first_error ? createElement("span", "possible", "first error?") : "",
     createElement("span", "text", highlightText(getPreview(event), highlighter)),
   );
 }

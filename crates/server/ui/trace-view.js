@@ -17,7 +17,9 @@ export class TraceView {
   /** @type {Timeline | undefined} */
   #timeline;
   /** The trace that is on the screen, or that the page's URL asks for. */
-  #selectedId = readUrl().trace;
+  #selectedId = history.state?.isTraceDefault ? "" : readUrl().trace;
+  /** The page has opened the trace by itself, and the user has selected nothing. */
+  #isDefault = false;
   /** The event of the page's URL, until it is shown. */
   #linkedEventId = readUrl().line;
   /** @type {(time: string) => boolean} */
@@ -42,6 +44,7 @@ export class TraceView {
       createRow: createTraceRow,
       select: (trace) => {
         this.#linkedEventId = "";
+        this.#isDefault = false;
         this.#openTrace(trace);
       },
     });
@@ -54,6 +57,8 @@ export class TraceView {
     if (this.#hasList(traces) && !this.#list.element.isConnected)
       getElement("results").append(this.#list.element);
     this.#list.setItems(traces);
+    if (this.#isDefault && !traces.some((trace) => trace.trace_id === this.#selectedId)) this.#closeTrace();
+    this.#isDefault ||= !this.#selectedId;
     const selected = this.#selectedId
       ? traces.find((trace) => trace.trace_id === this.#selectedId)
       : traces[0];
@@ -66,18 +71,41 @@ export class TraceView {
       this.#list.revealItem(selected.trace_id);
     } else if (this.#timeline) {
       getElement("link-note").textContent = "The open trace is no longer among the listed results.";
+      if (summary.final) await this.#reloadTrace();
     } else if (this.#selectedId && summary.final) {
       await this.#findLinkedTrace();
     }
+    if (summary.final && this.#timeline && this.#linkedEventId) {
+      const note = "The linked event cannot be opened: no covered log has it in this trace.";
+      getElement("link-note").append(createElement("div", "", note));
+    }
+  }
+
+  #closeTrace() {
+    this.#timeline = undefined;
+    this.#selectedId = "";
+    updateUrl({ trace: "" });
+    getElement("timeline").replaceChildren();
+  }
+
+  #lookUpTrace() {
+    return runQuery("trace", { ...pickOptions(readUrl()), query: this.#selectedId }, this.#signal);
+  }
+
+  /** The result no longer has the open trace, whose waterfall may lack the nodes that have answered since. */
+  async #reloadTrace() {
+    const timeline = this.#timeline;
+    const { trace: traces = [], summary } = await this.#lookUpTrace();
+    if (timeline !== this.#timeline) return;
+    const trace = traces.find(({ trace_id }) => trace_id === this.#selectedId) ?? traces[0];
+    if (trace) timeline?.setTrace(trace);
+    else this.#closeTrace();
+    getElement("link-note").append(trace ? " It was read again by its ID." : "", createCoverageNote(summary));
   }
 
   async #findLinkedTrace() {
     const id = this.#selectedId;
-    const { trace: traces = [], summary } = await runQuery(
-      "trace",
-      { ...pickOptions(readUrl()), query: id },
-      this.#signal,
-    );
+    const { trace: traces = [], summary } = await this.#lookUpTrace();
     if (this.#timeline) return;
     if (traces[0]) this.#openTrace(traces[0]);
     const note = traces[0]
@@ -89,7 +117,7 @@ export class TraceView {
   /** @param {Trace} trace */
   #openTrace(trace) {
     this.#selectedId = trace.trace_id;
-    updateUrl({ trace: trace.trace_id });
+    updateUrl({ trace: trace.trace_id }, { isTraceDefault: this.#isDefault });
     getElement("link-note").replaceChildren();
     if (!this.#linkedEventId) closeInspector();
     this.#timeline = new Timeline(getElement("timeline"), trace, this.#highlighter, (line) =>
@@ -109,6 +137,8 @@ export class TraceView {
   /** @param {Line} line */
   #inspect(line) {
     this.#linkedEventId = "";
+    this.#isDefault = false;
+    updateUrl({}, { isTraceDefault: false });
     showInspector(line, this.#highlighter, this.#signal, this.#isOutsideWindow(line.time));
   }
 }

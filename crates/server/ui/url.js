@@ -1,6 +1,6 @@
 // The page's URL holds the whole query and the selection, so every view can be shared and the back button works.
 
-import { createElement } from "./dom.js";
+import { createElement, getElement } from "./dom.js";
 
 /** @typedef {Record<string, string>} Parameters */
 
@@ -98,9 +98,25 @@ export function navigate(parameters, method = "pushState", note = "") {
 /**
  * Records a change that the page already shows.
  * @param {Parameters} changes
+ * @param {object} [state] What a reload keeps, and a shared URL does not.
  */
-export function updateUrl(changes) {
-  history.replaceState(history.state, "", formatUrl({ ...readUrl(), ...changes }));
+export function updateUrl(changes, state) {
+  history.replaceState({ ...history.state, ...state }, "", formatUrl({ ...readUrl(), ...changes }));
+}
+
+/**
+ * A link that takes the selection from the page's URL at the moment when it is used.
+ * @param {() => Parameters} getWindow
+ */
+export function createPermalink(getWindow) {
+  const link = Object.assign(createElement("a", "", "permalink"), { id: "permalink" });
+  const updateLink = () => {
+    link.href = formatUrl({ ...readUrl(), ...getWindow() });
+  };
+  updateLink();
+  link.onpointerenter = link.onfocus = updateLink;
+  getElement("main").onclick = getElement("main").onkeydown = updateLink;
+  return link;
 }
 
 /**
