@@ -33,6 +33,23 @@ A page of timelines that touches a deleted time has `is_whole` false for old cli
 With concurrent listings, 2 of 120 histories lost a gap. An earlier listing finished last and replaced a record with a shorter one. And a listing whose file vanished before its head was read replaced the timestamps with write times.
 A record now keeps the times of the longer and the dated version. A limited user's listing recorded nothing at all, so it now runs a full one when the set of files has changed.
 
+## A record only grows
+
+Bugs 1513 to 1515 and 1527 each compared IDs or lengths, and took a loss for an outdated listing or a rewrite. Now a generation keeps its longest extent: its length, the mark at its end, and its last times.
+Whenever an ID vanishes, returns or is shorter, one function finds how much of that extent a present file has.
+
+| The file | Is | The gap |
+| --- | --- | --- |
+| Has the end mark | The same content | None |
+| Is not shorter, and has no later timestamp at the old length | An edit | None |
+| Is not shorter, and has one | Cut and grown again | The log's whole time |
+| Is shorter | Cut, or an edit | From its last event, by the rules above. Under the same ID it is no edit, so that event's own time counts too |
+
+The end mark alone would flag each `sed -i`. The timestamps alone would flag a restored log whose events are dated after its modification time.
+A shorter length is a cut only in a listing with a higher `file_set_id` than the one that saw the longer one. Clock times would not do: under concurrent queries, each listing begins before another's record.
+
+The generated test passes 150 seeds, and the model of rotations 30 further seeds in each of its three modes.
+
 ## Related bugs
 
 | Bug | Cause | Fix |

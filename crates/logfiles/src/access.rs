@@ -13,6 +13,7 @@ use crate::identity::Original;
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 use std::cell::LazyCell;
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -64,6 +65,18 @@ impl GroupSet {
             true => GroupSet::from_iter([DEFAULT_GROUP]),
             false => self.clone(),
         }
+    }
+}
+
+/// Each named group with the hash of each of its paths.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct GroupConfig(pub(crate) BTreeSet<(Arc<str>, u64)>);
+
+impl GroupConfig {
+    /// Whether any file can need a group that `user_groups` lacks.
+    pub fn hides_files_from(&self, user_groups: &[String]) -> bool {
+        let mut names = self.0.iter().map(|it| &*it.0).chain([DEFAULT_GROUP]);
+        names.any(|name| user_groups.iter().all(|it| it != name))
     }
 }
 
@@ -124,10 +137,40 @@ pub struct Access {
 }
 
 impl Access {
-    /// Whether a user of `user_groups` may see a file with the `required_groups` of [`Generation::get_required_groups`].
-    pub fn has_required_groups(user_groups: &[String], required_groups: &[Arc<str>]) -> bool {
-        let user_groups = GroupSet::from_iter(user_groups.iter().map(String::as_str));
-        user_groups.grants(&GroupSet::from_iter(required_groups.iter().cloned()))
+    /// For a file of which only [`Generation::get_required_groups`] is known.
+    pub fn from_required_groups(groups: &[Arc<str>]) -> Access {
+        Access::new(groups.iter().cloned().collect())
+    }
+
+    pub fn is_granted_to(&self, user_groups: &[String]) -> bool {
+        GroupSet::from_iter(user_groups.iter().map(String::as_str)).grants(&self.required)
+    }
+
+    /// Whether a user of `user_groups` who may not see the file gets a gap without a path.
+    pub fn affects_user(&self, user_groups: &[String]) -> bool {
+        self.affects(&user_groups.iter().map(String::as_str).collect())
+    }
+
+    /// Brings the access to a file that no longer exists to `config`. `matched` has the groups that its path has there. Without
+    /// the `earlier` config, only the groups that `config` lacks are known to have lost a path.
+    pub(crate) fn apply_config(
+        &mut self,
+        (earlier, config): (Option<&GroupConfig>, &GroupConfig),
+        matched: &GroupSet,
+    ) {
+        let mut narrowed = self.required.clone();
+        narrowed.0.retain(|name| match earlier {
+            Some(earlier) => earlier.0.difference(&config.0).any(|it| it.0 == *name),
+            None => &**name != DEFAULT_GROUP && config.0.iter().all(|it| it.0 != *name),
+        });
+        self.required.remove_all(&narrowed);
+        self.affected.retain_mut(|set| {
+            set.remove_all(&narrowed);
+            !set.is_empty()
+        });
+        if !matched.is_subset(&self.required) {
+            self.add_source(matched);
+        }
     }
 
     pub(crate) fn new(required: GroupSet) -> Access {
@@ -193,6 +236,10 @@ impl Access {
 }
 
 impl Generation {
+    pub fn get_access(&self) -> &Access {
+        &self.access
+    }
+
     /// Empty for the default group.
     pub fn get_required_groups(&self) -> &[Arc<str>] {
         &self.access.required.0
@@ -250,6 +297,7 @@ impl Listing {
         self.problems.extend(hidden_problems);
         self.streams.retain(|stream| !stream.generations.is_empty());
         self.skipped.retain(|file| is_allowed(&file.access));
+        self.empty_files.retain(|file| is_allowed(&file.access));
         self.losses.retain(|loss| is_allowed(&loss.access));
         let files = self.streams.iter().flat_map(|it| &it.generations);
         let ids = LazyCell::new(|| HashSet::from_iter(files.map(|file| file.id)));

@@ -77,7 +77,7 @@ impl Baseline {
             }
         }
         let empty_files = listing.empty_files.iter();
-        let empty_files = HashMap::from_iter(empty_files.map(|it| (it.0.as_os_str(), it.1)));
+        let empty_files = HashMap::from_iter(empty_files.map(|it| (it.path.as_os_str(), it.stamp)));
         let get_generation = |(stream_index, index): (usize, usize)| {
             &listing.streams[stream_index].generations[index]
         };

@@ -4,11 +4,10 @@
 //! The state cannot be computed again, so it has a directory of its own and no quota. The cache directory has a copy,
 //! where earlier releases read and write it. A file that fails its checksum is absent.
 
-mod spare;
-
 use crate::decode::CheckpointFile;
 use crate::error::CatalogError;
 use crate::fingerprint::Fingerprint;
+use crate::reserved_file::{reserve_space, write_reserved};
 use foldhash::HashSet;
 use serde::Serialize;
 use std::fs;
@@ -132,10 +131,11 @@ impl Cache {
     }
 
     pub fn write_state(&self, body: &[u8]) {
+        let checksum = encode_checksum(body);
         let write_file = |directory: &Path| {
             let path = directory.join(STATE_FILE_NAME);
             let file = create_temporary_file(&path)?;
-            write_body(file.as_file(), body)?;
+            ([&checksum, body].iter()).try_for_each(|bytes| file.as_file().write_all(bytes))?;
             file.persist(&path).map(drop).map_err(io::Error::from)
         };
         let copy_result = self.directory.as_deref().map(|directory| {
@@ -143,9 +143,10 @@ impl Cache {
             write_file(directory)
         });
         let result = self.state_directory.as_deref().map(|directory| {
+            let path = directory.join(STATE_FILE_NAME);
             write_file(directory)
-                .inspect(|()| spare::reserve_space(directory, body.len()))
-                .or_else(|error| spare::write_state(directory, body).map_err(|_| error))
+                .inspect(|()| reserve_space(&path, body.len()))
+                .or_else(|error| write_reserved(&path, body, encode_checksum).map_err(|_| error))
                 .inspect(|()| link_state(directory))
         });
         let had_failed = self.has_failed.swap(matches!(result, Some(Err(_))), SeqCst);
@@ -213,14 +214,13 @@ fn link_state(directory: &Path) {
     }
 }
 
-fn verify_body(bytes: &[u8]) -> Option<Vec<u8>> {
-    let (checksum, body) = bytes.split_first_chunk()?;
-    (u64::from_le_bytes(*checksum) == xxh3_64_with_seed(body, STATE_VERSION)).then(|| body.to_vec())
+fn encode_checksum(body: &[u8]) -> [u8; 8] {
+    xxh3_64_with_seed(body, STATE_VERSION).to_le_bytes()
 }
 
-fn write_body(mut file: &fs::File, body: &[u8]) -> io::Result<()> {
-    file.write_all(&xxh3_64_with_seed(body, STATE_VERSION).to_le_bytes())?;
-    file.write_all(body)
+fn verify_body(bytes: &[u8]) -> Option<Vec<u8>> {
+    let (checksum, body) = bytes.split_first_chunk()?;
+    (*checksum == encode_checksum(body)).then(|| body.to_vec())
 }
 
 /// Whether `path` is named like a temporary file or a checkpoint file, and not like another program's.

@@ -1,5 +1,6 @@
 //! Keeps the state between listings, and lets one thread list at a time.
 
+use crate::access::{Access, GroupConfig, GroupSet};
 use crate::baseline::{Baseline, Counts, Watches};
 use crate::binary::Loss;
 use crate::cache::Cache;
@@ -50,11 +51,17 @@ pub struct Listing {
     pub losses: Vec<Loss>,
     /// The content that counts although it may be a copy.
     pub repetitions: Vec<Repetition>,
-    /// Of all access groups, so no result may name them.
-    pub empty_files: Vec<(PathBuf, Stamp)>,
+    pub empty_files: Vec<EmptyFile>,
     /// Equal for the listings of one process in which only the growth of some generations differs.
     pub file_set_id: u64,
     pub(crate) appearance_times: Arc<AppearanceTimes>,
+}
+
+#[derive(Clone, Debug)]
+pub struct EmptyFile {
+    pub path: PathBuf,
+    pub stamp: Stamp,
+    pub access: Access,
 }
 
 impl Listing {
@@ -240,6 +247,27 @@ impl Catalog {
         let listing = self.0.list_after(Instant::now(), max_baseline_age);
         self.0.save_new_groups();
         listing
+    }
+
+    pub fn get_group_config(&self) -> GroupConfig {
+        let latest = self.0.latest.lock();
+        GroupConfig(latest.state.group_history.get_group_paths().clone())
+    }
+
+    /// Gives a deleted file, which had `access` under the `earlier` config, the groups of its `paths` in the present one.
+    pub fn update_access(
+        &self,
+        access: &mut Access,
+        paths: &[&Path],
+        earlier: Option<&GroupConfig>,
+    ) {
+        let mut matched = GroupSet::default();
+        for pattern in self.0.patterns.iter().filter(|it| !it.groups.is_empty()) {
+            if paths.iter().any(|path| pattern.matches_path(path)) {
+                matched.insert_all(&pattern.groups);
+            }
+        }
+        access.apply_config((earlier, &self.get_group_config()), &matched);
     }
 
     /// Lets the cache directory grow by at most `bytes` from now on. A gzip file whose checkpoints do not fit

@@ -107,6 +107,16 @@ impl Generation {
             })
     }
 
+    /// The mark at the end of the content, for [`Generation::has_end_mark`] of this or any other generation.
+    pub fn get_end_mark(&self) -> Option<ContentMark> {
+        (self.fingerprint.get_end_mark()).filter(|mark| Some(mark.offset) == self.length)
+    }
+
+    /// Whether the content has the bytes that another one had at its end.
+    pub fn has_end_mark(self: &Arc<Self>, mark: &ContentMark, report_progress: &dyn Fn()) -> bool {
+        self.has_mark_with_progress(&mark.toggle_revision(self.revision), report_progress)
+    }
+
     /// The file's `ctime`, in microseconds since the Unix epoch.
     pub fn get_change_time(&self) -> i64 {
         self.fingerprint.stamp.changed.div_euclid(1000)

@@ -211,6 +211,27 @@ impl Pattern {
         prefix
     }
 
+    /// Whether this selects the file at `path`, as far as names tell.
+    pub fn matches_path(&self, path: &Path) -> bool {
+        let relative_path = path.strip_prefix(&self.root);
+        relative_path.is_ok_and(|it| self.matches_names(&self.directories, &Vec::from_iter(it)))
+    }
+
+    fn matches_names(&self, directories: &[Component], path_names: &[&OsStr]) -> bool {
+        match (directories, path_names) {
+            (_, []) => false,
+            ([], [name]) => (self.file.select_stream(&names::list_base_names(name))).is_some(),
+            // The file component has matched a directory.
+            ([], [name, ..]) => !matches!(self.file, Component::Any) && self.file.matches(name),
+            ([Component::Recursive, rest @ ..], [_, rest_names @ ..]) => {
+                self.matches_names(rest, path_names) || self.matches_names(directories, rest_names)
+            }
+            ([first, rest @ ..], [name, rest_names @ ..]) => {
+                first.matches(name) && self.matches_names(rest, rest_names)
+            }
+        }
+    }
+
     /// Whether this may select files below `directory`, as far as names tell.
     pub fn may_enter(&self, directory: &Path) -> bool {
         let Ok(names) = directory.strip_prefix(&self.root) else {

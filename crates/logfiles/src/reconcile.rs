@@ -2,7 +2,7 @@
 
 use crate::access::{Access, GroupHistory};
 use crate::cache::Cache;
-use crate::catalog::{Listing, SharedCatalog};
+use crate::catalog::{EmptyFile, Listing, SharedCatalog};
 use crate::comparison::Comparer;
 use crate::discovery::{Discovery, Member};
 use crate::fingerprint::Fingerprint;
@@ -165,8 +165,12 @@ pub(crate) fn reconcile_observation(
         listing.problems.extend(problems);
         listing.skipped.extend(observed.skipped.iter().cloned());
         for &(member_index, stamp) in &observed.empty_files {
-            let path = observed.files.members[member_index].path.clone();
-            listing.empty_files.push((path, stamp));
+            let member = &observed.files.members[member_index];
+            listing.empty_files.push(EmptyFile {
+                path: member.path.clone(),
+                stamp,
+                access: member.groups.get_access(),
+            });
         }
     }
     listing.record_appearances(previous.appearance_times.as_deref(), observation.time);

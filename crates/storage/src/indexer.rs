@@ -99,15 +99,9 @@ impl IndexerHandle {
 
     /// Sets the fields of `status` that depend on the indexer.
     pub fn add_status(&self, layout: &Layout, status: &mut StoreStatus) {
+        let file_lag = self.control.count_lag_bytes(&layout.files);
         let report = self.control.report.lock();
-        if !report.is_paused {
-            let files = layout
-                .files
-                .iter()
-                .filter(|file| !report.skipped.contains(&file.content.generation.id));
-            status.index_lag_bytes =
-                report.pending_bytes + files.map(|file| file.get_unindexed_length()).sum::<u64>();
-        }
+        status.index_lag_bytes = file_lag + u64::from(!report.is_paused) * report.pending_bytes;
         status.index_bytes = report.cache_bytes;
         status.notices.extend(report.notices.iter().cloned());
         if status.index_lag_bytes > 0 {
@@ -189,7 +183,7 @@ impl Indexer {
         self.shared.index.build_key_filters(&self.control.work);
         let layout = Layout::create(&self.shared, None, &self.control.work);
         self.disk.update_cache(&layout.listing);
-        self.shared.deleted_logs.save_state();
+        self.shared.deleted_logs.save_growth();
         let interval =
             (INTERVAL_PER_FILE * layout.files.len() as u32).clamp(INTERVAL, MAX_INTERVAL);
         self.rechecker

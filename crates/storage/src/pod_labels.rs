@@ -76,7 +76,7 @@ impl PodLabels {
     /// Forgets the deleted pods that have no file in `listing`.
     pub(crate) fn retain_listed(&self, listing: &Listing) {
         let paths = listing.streams.iter().map(|stream| &stream.path);
-        let paths = paths.chain(listing.empty_files.iter().map(|(path, _)| path));
+        let paths = paths.chain(listing.empty_files.iter().map(|file| &file.path));
         let directories: HashSet<&str> = paths.filter_map(|it| get_pod_directory(it)).collect();
         let horizon = get_current_time() - MIN_RETENTION;
         self.pods.write().retain(|name, pod| {

@@ -260,7 +260,7 @@ impl Snapshot for NodeSnapshot {
     fn list_empty_files(&self) -> EmptyFiles {
         let files = self.listing.empty_files.iter();
         files
-            .map(|(path, stamp)| {
+            .map(|insitu_logfiles::EmptyFile { path, stamp, .. }| {
                 (
                     path.to_string_lossy().into_owned(),
                     (stamp.inode, stamp.modified),

@@ -3,8 +3,8 @@
 use crate::config::{OpenError, SourceConfig, StoreConfig};
 use crate::pod_labels::PodLabels;
 use insitu_formats::{Format, find_path_fields};
-use insitu_logfiles::SourcePaths;
 use insitu_logfiles::Stream;
+use insitu_logfiles::{Access, SourcePaths};
 use insitu_query::filter::SourceFields;
 use regex::Regex;
 use std::path::Path;
@@ -19,6 +19,8 @@ pub struct Source {
     pub overwrites: bool,
     /// The directories below which it finds its files.
     pub roots: Vec<PathBuf>,
+    /// That of its `group`.
+    pub access: Access,
     /// The node's name and labels.
     node_fields: SourceFields,
     service: Option<String>,
@@ -61,6 +63,7 @@ impl Source {
             has_copies: source.has_copies,
             overwrites: source.identity.overwrites,
             roots: list_roots(&source.paths),
+            access: Access::from_required_groups(source.group.as_deref().map(Arc::from).as_slice()),
             node_fields: SourceFields {
                 node: store.node.clone(),
                 labels: store.labels.clone(),

@@ -115,6 +115,8 @@ impl Store {
         if let Some(store) = predecessor {
             store.shared.deleted_logs.save_final_state();
         }
+        let state_directory = directories.file_state.as_deref();
+        let deleted_logs = DeletedLogs::open(state_directory, &config.sources, &catalog);
         let shared = Arc::new(Shared {
             node: config.node.clone(),
             fingerprint_seed: config.fingerprint_seed,
@@ -131,7 +133,7 @@ impl Store {
             listed_lengths: Default::default(),
             file_memory: Default::default(),
             checked_files: CheckedFiles::default(),
-            deleted_logs: DeletedLogs::open(directories.file_state.as_deref(), &config.sources),
+            deleted_logs,
             indexer: config.index.as_ref().map(|_| Arc::new(Control::new())),
             listing_history: ListingHistory::default(),
             pool: Pool {
@@ -228,6 +230,7 @@ impl LogStore for Store {
         // Without an indexer, only this periodic call records the files between queries, for `deleted_logs`.
         if self.shared.indexer.is_none() && self.groups.is_none() {
             Layout::create(&self.shared, None, &Arc::default());
+            self.shared.deleted_logs.save_growth();
         }
         let listing = self.shared.list_files(self.groups.as_deref());
         let mut services = BTreeSet::new();
@@ -284,6 +287,12 @@ impl LogStore for Store {
         if let Some(indexer) = &self.indexer {
             indexer.add_status(&layout, &mut status);
             status.index_bytes += self.shared.index.get_segments().get_size();
+        } else if let Some(control) = &self.shared.indexer {
+            // The indexer's other figures and its notices are of all groups.
+            status.index_lag_bytes = control.count_lag_bytes(&layout.files);
+            if status.index_lag_bytes > 0 {
+                control.wake_indexer();
+            }
         }
         status
     }

@@ -310,10 +310,11 @@ fn rewrite_that_loses_no_bytes_costs_no_certainty() {
 
 #[test]
 fn absence_is_not_certain_if_the_record_of_deletions_is_damaged() {
-    let counts = count_uncharged_after_outage(|_, directory| {
+    let summary = find_uncharged_after_outage(|_, directory| {
         fs::write(directory.join("files/deleted-logs-v1"), [7]).unwrap();
     });
-    assert_eq!(counts, (1, 0));
+    assert_eq!(summary.status, Status::Partial);
+    assert_eq!((summary.count.total, summary.count.certain), (1, 0));
 }
 
 #[test]

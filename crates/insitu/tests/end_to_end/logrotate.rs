@@ -246,8 +246,12 @@ impl RotatedNode {
                 .nodes
                 .iter()
                 .flat_map(|node| &node.gaps);
-            let is_gone =
-                gaps.all(|gap| matches!(gap.reason.as_deref(), Some("gone" | "before_oldest_log")));
+            let is_gone = gaps.all(|gap| {
+                matches!(
+                    gap.reason.as_deref(),
+                    Some("gone" | "deleted" | "before_oldest_log")
+                )
+            });
             let is_allowed =
                 self.can_destroy_lines() && answer.summary.status == Status::Partial && is_gone;
             assert!(is_allowed, "{}: {:?}", self.name, answer.summary);
@@ -322,6 +326,16 @@ impl RotatedNode {
             )
         });
         let destroyed = self.list_destroyed_numbers();
+        let answer = self.run_search(client, "*", ALL_TIME, Some(0), &mut Shortfall::default());
+        let nodes = answer.summary.coverage.nodes.iter();
+        for gap in nodes.flat_map(|node| node.list_deleted_gaps()) {
+            let mut times = destroyed.iter().map(|&number| Some(get_line_time(number)));
+            assert!(
+                times.any(|time| (gap.from..gap.to).contains(&time)),
+                "{}: no line of {gap:?} was destroyed",
+                self.name
+            );
+        }
         for shortfall in &shortfalls {
             let lost: Vec<_> = shortfall
                 .missing_numbers

@@ -1,5 +1,6 @@
 //! What the indexer shares with queries: its wakeup, its report, and the content that they wait for.
 
+use crate::snapshot::log_file::LogFile;
 use foldhash::{HashMap, HashSet};
 use insitu_formats::Micros;
 use insitu_scheduler::{Priority, Work, start_wait};
@@ -100,6 +101,17 @@ impl Control {
             state: Mutex::default(),
             woken: Condvar::new(),
         }
+    }
+
+    /// The bytes of `files` that the indexer has yet to read.
+    pub fn count_lag_bytes(&self, files: &[LogFile]) -> u64 {
+        let report = self.report.lock();
+        let is_awaited = |file: &&LogFile| {
+            !report.is_paused && !report.skipped.contains(&file.content.generation.id)
+        };
+        (files.iter().filter(is_awaited))
+            .map(LogFile::get_unindexed_length)
+            .sum()
     }
 
     pub fn wake_indexer(&self) {

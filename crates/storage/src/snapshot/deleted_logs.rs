@@ -1,28 +1,36 @@
 //! The logs that one listing had and a later one lacks. Their times are `deleted` gaps, and no absence in them is certain.
 
+mod count_limit;
 mod records;
+mod remainders;
 mod state_files;
 pub mod view;
 
 use crate::cache::scans::ScanCache;
 use crate::config::SourceConfig;
 use crate::snapshot::log_file::{LogFile, hash_path};
-use crate::snapshot::stream::tail::Tail;
+use count_limit::enforce_count_limit;
 use foldhash::{HashMap, HashSet};
-use insitu_logfiles::{Listing, SourcePaths};
+use insitu_logfiles::{Catalog, GroupConfig, Listing, SourcePaths};
 use insitu_model::store::Work;
 use insitu_query::Micros;
 use insitu_query::time::{DAY, Window, get_current_time};
 use parking_lot::Mutex;
-use records::{DeletedLog, DeletionDetails, ListedLog, describe_files};
+use records::{
+    DeletedLog, DeletionDetails, Evidence, Extent, ListedLog, LogFields, describe_files,
+};
+use remainders::{Remainder, find_remainder};
 use state_files::{SavedListing, load_deleted_logs, load_listing, save_deleted_logs, save_listing};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Past this, the oldest entries become one that spans their times.
-const MAX_DELETED_COUNT: usize = 1024;
+/// Growth alone rewrites the stored listing at most once in this time, which rises with the number of files.
+const MIN_GROWTH_SAVE_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_GROWTH_SAVE_INTERVAL: Duration = Duration::from_secs(60);
+const GROWTH_SAVE_INTERVAL_PER_FILE: Duration = Duration::from_millis(50);
 /// A log that was idle for longer is assumed not to be written between its last listing and its deletion.
 const MAX_WRITER_IDLE_TIME: Micros = DAY;
 
@@ -32,6 +40,7 @@ pub struct DeletedLogs {
     state_directory: Option<Mutex<PathBuf>>,
     /// By source index.
     source_patterns: Vec<BTreeSet<String>>,
+    group_config: GroupConfig,
 }
 
 struct State {
@@ -45,32 +54,50 @@ struct State {
     is_new: bool,
     is_dirty: bool,
     is_listing_dirty: bool,
+    /// A log has grown since the listing was stored, at `listing_saved_at`.
+    has_grown: bool,
+    listing_saved_at: Option<Instant>,
+    /// The last write has failed.
+    has_failed: bool,
 }
-
-/// A file that no earlier listing had.
-struct NewFile {
-    /// `u64::MAX` if it is unknown.
-    length: u64,
-    /// It is read only if the file is shorter than a log with the same stream and first time.
-    last_time: Option<Micros>,
-}
-
-/// A stream's hash and the time of a file's first event.
-type StartKey = (u64, Micros);
 
 impl DeletedLogs {
-    pub fn open(state_directory: Option<&Path>, sources: &[SourceConfig]) -> DeletedLogs {
+    pub fn open(
+        state_directory: Option<&Path>,
+        sources: &[SourceConfig],
+        catalog: &Catalog,
+    ) -> DeletedLogs {
         let source_patterns = Vec::from_iter(sources.iter().map(list_patterns));
         let all_patterns = BTreeSet::from_iter(source_patterns.iter().flatten().cloned());
         let saved = state_directory.and_then(load_listing);
         let is_new = state_directory.is_some() && saved.is_none();
         let mut saved = saved.unwrap_or_default();
-        let deleted = state_directory.map(load_deleted_logs).unwrap_or_default();
+        let (mut deleted, deleted_config) =
+            state_directory.map(load_deleted_logs).unwrap_or_default();
+        let group_config = catalog.get_group_config();
+        let update_access =
+            |evidence: &mut Evidence, fields: &Option<LogFields>, earlier: &Option<GroupConfig>| {
+                if let Some(access) = &mut evidence.access
+                    && earlier.as_ref() != Some(&group_config)
+                {
+                    let paths = (fields.iter())
+                        .flat_map(|it| it.path.as_deref().into_iter().chain([&*it.stream_path]));
+                    catalog.update_access(
+                        access,
+                        &Vec::from_iter(paths.map(Path::new)),
+                        earlier.as_ref(),
+                    );
+                }
+            };
+        for log in &mut deleted {
+            update_access(&mut log.evidence, &log.details.fields, &deleted_config);
+        }
         // After a crash between the two writes, the listing still has the logs whose deletion is stored.
         let deleted_ids = HashSet::from_iter(deleted.iter().map(|log| log.generation_id));
         saved.logs.retain(|(id, _)| !deleted_ids.contains(id));
         for (_, log) in &mut saved.logs {
             log.saved_time.get_or_insert(saved.time);
+            update_access(&mut log.evidence, &log.fields, &saved.group_config);
             log.is_source_changed = (saved.source_patterns.get(log.source_index))
                 .is_none_or(|patterns| !patterns.is_subset(&all_patterns));
         }
@@ -83,10 +110,19 @@ impl DeletedLogs {
                 is_new,
                 recorded_files: None,
                 is_dirty: false,
+                has_grown: false,
+                listing_saved_at: None,
+                has_failed: false,
             }),
             state_directory: state_directory.map(|directory| Mutex::new(directory.into())),
             source_patterns,
+            group_config,
         }
+    }
+
+    /// See [`GroupConfig::hides_files_from`].
+    pub fn hides_files_from(&self, user_groups: &[String]) -> bool {
+        self.group_config.hides_files_from(user_groups)
     }
 
     pub fn get_logs(&self) -> Arc<Vec<DeletedLog>> {
@@ -102,9 +138,12 @@ impl DeletedLogs {
     /// Whether [`Self::record_listing`] may change the deleted logs for `listing`, which is of all access groups.
     pub fn has_unrecorded_change(&self, listing: &Listing) -> bool {
         let generations = (listing.streams.iter()).flat_map(|stream| &stream.generations);
-        let ids = HashSet::from_iter(generations.map(|generation| generation.id));
+        let lengths = HashMap::from_iter(generations.map(|it| (it.id, it.length)));
         let state = self.state.lock();
-        ids.len() != state.listed.len() || state.listed.keys().any(|id| !ids.contains(id))
+        let has_changed = |(id, log): (&u64, &ListedLog)| {
+            (lengths.get(id)).is_none_or(|&length| log.is_cut_to(length, listing.file_set_id))
+        };
+        lengths.len() != state.listed.len() || state.listed.iter().any(has_changed)
     }
 
     /// `files` are all those of `listing`, which began after `started`. It shows no deletion in a stream or directory among its problems.
@@ -120,7 +159,7 @@ impl DeletedLogs {
             return;
         }
         let mut listed = describe_files(files, |_| true, scan_cache);
-        let new_files = self.describe_new_files(files, &listed, work);
+        let remainders = self.find_remainders(files, &listed, started, work);
         let deselected_ids = self.list_deselected_ids(files, &listed);
         let state = &mut *self.state.lock();
         if std::mem::take(&mut state.is_new) {
@@ -145,13 +184,16 @@ impl DeletedLogs {
         };
         // A concurrent listing may have added a file that is newer than `files`.
         let is_deleted = |id: &u64, log: &mut ListedLog| {
-            !listed.contains_key(id)
-                && log.first_listed_at <= started
+            if let Some(current) = listed.get(id) {
+                return remainders.contains_key(id)
+                    && log.is_cut_to(current.length, current.file_set_id);
+            }
+            log.first_listed_at <= started
                 && !unlisted_streams.contains(&log.stream_hash)
                 && !is_in_unlisted_directory(log)
         };
         let missing_logs = Vec::from_iter(state.listed.extract_if(is_deleted));
-        let mut has_changed = !missing_logs.is_empty();
+        let mut has_changed = !missing_logs.is_empty() || !remainders.is_empty();
         let listed_count = listed.len();
         has_changed |= state.add_logs(listed);
         state.recorded_files = (listed_count == files.len() && state.listed.len() == files.len())
@@ -165,10 +207,19 @@ impl DeletedLogs {
         for (generation_id, log) in missing_logs {
             deleted.extend(state.describe_deletion(generation_id, log, started));
         }
-        let deleted_count = deleted.len();
-        deleted.retain(|log| !state.listed.contains_key(&log.generation_id));
-        is_dirty |= subtract_new_files(&mut deleted, &new_files) || deleted.len() != deleted_count;
-        enforce_count_limit(&mut deleted);
+        deleted.retain_mut(|log| {
+            let is_listed = state.listed.contains_key(&log.generation_id);
+            let remainder = remainders.get(&log.generation_id);
+            is_dirty |= is_listed || remainder.is_some();
+            let is_lost = remainder.map_or(!is_listed, |&it| log.subtract_remainder(it));
+            // The lost end of a listed generation needs an ID of its own.
+            if is_listed && let Some(extent) = &log.evidence.extent {
+                let length = extent.length.unwrap_or_default().to_le_bytes();
+                log.generation_id = xxh3_64_with_seed(&length, log.generation_id);
+            }
+            is_lost
+        });
+        enforce_count_limit(&mut deleted, &state.listed);
         state.deleted = Arc::new(deleted);
         state.is_dirty |= is_dirty;
     }
@@ -194,6 +245,9 @@ impl DeletedLogs {
         };
         let listed = describe_files(files, is_needed, scan_cache);
         let mut state = self.state.lock();
+        if state.list_resized_extents(&listed).next().is_some() {
+            return false;
+        }
         let Some(recorded) = state.recorded_files.as_mut().filter(|it| is_current(it)) else {
             return false;
         };
@@ -202,34 +256,57 @@ impl DeletedLogs {
         true
     }
 
-    /// The longest of those with the same key. It holds no lock while it reads a file.
-    fn describe_new_files(
+    /// By the ID of a deleted log, or of a listed one that `files` lack or have shorter, how much of it one of `files` has.
+    /// It holds no lock while it reads a file.
+    fn find_remainders(
         &self,
         files: &[LogFile],
         listed: &HashMap<u64, ListedLog>,
+        started: Instant,
         work: &Arc<Work>,
-    ) -> HashMap<StartKey, NewFile> {
+    ) -> HashMap<u64, Remainder> {
+        let get_id = |file: &LogFile| file.content.generation.id;
         let state = self.state.lock();
-        let is_new = |file: &&LogFile| !state.listed.contains_key(&file.content.generation.id);
-        let mut files = Vec::from_iter(files.iter().filter(is_new));
-        if files.is_empty() {
-            return HashMap::default();
+        // A listing that began before a deletion was recorded does not show that the file has returned.
+        let (deleted_logs, later_logs): (Vec<_>, Vec<_>) =
+            (state.deleted.iter()).partition(|log| log.recorded_at < Some(started));
+        let later_ids = HashSet::from_iter(later_logs.iter().map(|log| log.generation_id));
+        let is_new = |id: &u64| !state.listed.contains_key(id) && !later_ids.contains(id);
+        let mut new_files = Vec::from_iter(files.iter().filter(|file| is_new(&get_id(file))));
+        new_files.sort_by_key(|file| file.content.generation.length.unwrap_or(u64::MAX));
+        // A rewrite gives the same events a new generation. One that starts at another time may lack any of them.
+        let new_ids_by_start = HashMap::from_iter(new_files.iter().map(|file| {
+            let log = &listed[&get_id(file)];
+            ((log.stream_hash, log.window.since), get_id(file))
+        }));
+        let deleted_extents = (deleted_logs.iter()).filter_map(|log| {
+            Some((
+                log.generation_id,
+                log.stream_hash,
+                log.evidence.extent.clone()?,
+            ))
+        });
+        let missing_extents = (state.listed.iter())
+            .filter(|(id, _)| !listed.contains_key(id))
+            .map(|(&id, log)| (id, log.stream_hash, log.get_extent(id)));
+        // By the ID of the entry, the ID of the file and the extent.
+        let mut comparisons = HashMap::default();
+        for (id, stream_hash, extent) in deleted_extents.chain(missing_extents) {
+            let file_id = Some(&extent.generation_id)
+                .filter(|id| listed.contains_key(id) && is_new(id))
+                .or(new_ids_by_start.get(&(stream_hash, extent.first_time)));
+            comparisons.extend(file_id.copied().map(|file_id| (id, (file_id, extent))));
         }
-        let deleted_logs = state.deleted.iter().filter_map(|log| log.listed.as_deref());
-        let missing_logs = (state.listed.iter()).filter(|(id, _)| !listed.contains_key(id));
-        let old_logs = deleted_logs.chain(missing_logs.map(|(_, log)| log));
-        let old_lengths = HashMap::from_iter(old_logs.map(|log| (get_start_key(log), log.length)));
+        let resized_extents = state.list_resized_extents(listed);
+        let resized_extents = resized_extents.filter(|(id, _)| !later_ids.contains(id));
+        comparisons.extend(resized_extents.map(|(id, it)| (id, (it.generation_id, it))));
         drop(state);
-        files.sort_by_key(|file| file.content.generation.length.unwrap_or(u64::MAX));
-        let describe_file = |file: &LogFile| {
-            let log = &listed[&file.content.generation.id];
-            let (key, length) = (get_start_key(log), log.length.unwrap_or(u64::MAX));
-            let is_shorter = old_lengths.get(&key).is_some_and(|&old| Some(length) < old);
-            let tail = is_shorter.then(|| Tail::read(&file.content, log.length, work));
-            let last_time = tail.and_then(|tail| tail.ok()?.max_time);
-            (key, NewFile { length, last_time })
+        let files = files.iter().filter(|_| !comparisons.is_empty());
+        let files_by_id = HashMap::from_iter(files.map(|file| (get_id(file), file)));
+        let compare_file = |(&id, (file_id, extent)): (&u64, &(u64, Extent))| {
+            (id, find_remainder(extent, files_by_id[file_id], work))
         };
-        HashMap::from_iter(files.into_iter().map(describe_file))
+        HashMap::from_iter(comparisons.iter().map(compare_file))
     }
 
     /// The stored logs that `files` lack only because the config no longer selects them.
@@ -257,6 +334,17 @@ impl DeletedLogs {
         self.save_state();
     }
 
+    /// Like [`Self::save_state`], and at intervals also stores the growth of logs, which a crash may then cut. No query waits for it.
+    pub fn save_growth(&self) {
+        let mut state = self.state.lock();
+        let interval = (GROWTH_SAVE_INTERVAL_PER_FILE * state.listed.len() as u32)
+            .clamp(MIN_GROWTH_SAVE_INTERVAL, MAX_GROWTH_SAVE_INTERVAL);
+        state.is_listing_dirty |=
+            state.has_grown && (state.listing_saved_at).is_none_or(|it| it.elapsed() >= interval);
+        drop(state);
+        self.save_state();
+    }
+
     /// Does nothing unless the entries have changed. The next call repeats a write that fails.
     pub fn save_state(&self) {
         let Some(directory) = self.state_directory.as_ref().map(Mutex::lock) else {
@@ -269,16 +357,27 @@ impl DeletedLogs {
             source_patterns: self.source_patterns.clone(),
             logs: Vec::from_iter(state.listed.clone()),
             record_start: state.record_start,
+            group_config: Some(self.group_config.clone()),
         });
+        if listing.is_some() {
+            (state.has_grown, state.listing_saved_at) = (false, Some(Instant::now()));
+        } else if deleted.is_none() {
+            return;
+        }
         drop(state);
         // In this order, a crash between the two writes loses no deletion.
         let write_files = || {
-            (deleted.iter()).try_for_each(|logs| save_deleted_logs(&directory, logs))?;
+            (deleted.iter())
+                .try_for_each(|logs| save_deleted_logs(&directory, logs, &self.group_config))?;
             (listing.iter()).try_for_each(|listing| save_listing(&directory, listing))
         };
-        if let Err(error) = write_files() {
-            tracing::debug!(%error, "cannot store the times of deleted logs");
-            let mut state = self.state.lock();
+        let result = write_files();
+        let mut state = self.state.lock();
+        let had_failed = std::mem::replace(&mut state.has_failed, result.is_err());
+        if let Err(error) = result {
+            if !had_failed {
+                tracing::warn!(%error, "cannot store the times of deleted logs; a restart would lose the latest");
+            }
             state.is_dirty |= deleted.is_some();
             state.is_listing_dirty |= listing.is_some();
         }
@@ -291,6 +390,25 @@ fn list_summary_ids(files: &[LogFile]) -> impl Iterator<Item = u64> {
 }
 
 impl State {
+    /// The known generations that `listed` has cut short, and the lost ends that it has reached again. Each has its entry's ID.
+    fn list_resized_extents<'a>(
+        &'a self,
+        listed: &'a HashMap<u64, ListedLog>,
+    ) -> impl Iterator<Item = (u64, Extent)> {
+        let cut_extents = listed.iter().filter_map(|(&id, log)| {
+            let known = self.listed.get(&id)?;
+            (known.is_cut_to(log.length, log.file_set_id)).then(|| (id, known.get_extent(id)))
+        });
+        let reached_extents = self.deleted.iter().filter_map(|log| {
+            let extent = log.evidence.extent.as_ref()?;
+            let is_reached = log.generation_id != extent.generation_id
+                && !extent.is_overwritten
+                && listed.get(&extent.generation_id)?.length >= extent.length;
+            is_reached.then(|| (log.generation_id, extent.clone()))
+        });
+        cut_extents.chain(reached_extents)
+    }
+
     /// Returns whether any of `logs` is new.
     fn add_logs(&mut self, logs: HashMap<u64, ListedLog>) -> bool {
         let mut has_new_log = false;
@@ -298,6 +416,7 @@ impl State {
             match self.listed.get(&id) {
                 Some(known) => {
                     log.keep_known_times(known);
+                    self.has_grown |= (log.length, log.window) != (known.length, known.window);
                     self.is_listing_dirty |=
                         !known.is_live && (log.is_live || log.content_until > known.content_until);
                 }
@@ -329,11 +448,13 @@ impl State {
         if window.since >= window.until {
             return Vec::new();
         }
-        // Past its known events, the log cannot have reached further than the start of its stream's next file.
+        // Past its known events, a live log cannot have reached further than the start of its stream's next file.
         let known_until = log.window.until.min(window.until);
         let next_starts = (self.listed.values())
             .filter(|other| {
-                other.stream_hash == log.stream_hash && other.window.since >= known_until
+                log.is_live
+                    && other.stream_hash == log.stream_hash
+                    && other.window.since >= known_until
             })
             .map(|other| other.window.since);
         let lost_window = Window {
@@ -352,7 +473,10 @@ impl State {
             stream_hash: log.stream_hash,
             window,
             recorded_at: Some(Instant::now()),
-            listed: Some(Box::new(log)),
+            evidence: Evidence {
+                extent: Some(log.get_extent(generation_id)),
+                ..log.evidence
+            },
             details: DeletionDetails {
                 fields,
                 ..DeletionDetails::default()
@@ -360,74 +484,15 @@ impl State {
         };
         let unlisted = may_have_writer.then(|| DeletedLog {
             window: Window::at(now).widen(unlisted_duration, 0),
+            evidence: Evidence {
+                oldest_time: None,
+                ..deleted.evidence.clone()
+            },
             ..deleted.clone()
         });
         deleted.details.lost_window = Some(lost_window);
         Vec::from_iter([deleted].into_iter().chain(unlisted))
     }
-}
-
-fn get_start_key(log: &ListedLog) -> StartKey {
-    (log.stream_hash, log.window.since)
-}
-
-/// A rewrite gives the same events a new generation. One that starts at another time, or is shorter, may lack any of
-/// them. Returns whether any entry has changed.
-fn subtract_new_files(
-    deleted: &mut Vec<DeletedLog>,
-    new_files: &HashMap<StartKey, NewFile>,
-) -> bool {
-    let mut has_changed = false;
-    deleted.retain_mut(|log| {
-        let key =
-            (log.listed.as_deref()).map_or((log.stream_hash, log.window.since), get_start_key);
-        let Some(file) = new_files.get(&key) else {
-            return true;
-        };
-        has_changed = true;
-        let Some(listed) =
-            (log.listed.as_deref()).filter(|listed| Some(file.length) < listed.length)
-        else {
-            return false;
-        };
-        log.details.is_start_kept = true;
-        log.details.lost_window = log
-            .details
-            .lost_window
-            .and_then(|window| match file.last_time {
-                Some(time) if time + 1 < listed.window.until.min(window.until) => Some(Window {
-                    since: time + 1,
-                    ..window
-                }),
-                // The unindexed events may have any time up to the last write, also that of the last remaining one.
-                Some(time) if time < listed.content_until && listed.has_unknown_end() => {
-                    Some(Window {
-                        since: time.min(window.until - 1),
-                        ..window
-                    })
-                }
-                // An edit has kept the last known event.
-                Some(time) if time <= listed.content_until => None,
-                // The file has grown again, which hides where it was cut.
-                _ => Some(window),
-            });
-        true
-    });
-    has_changed
-}
-
-fn enforce_count_limit(deleted: &mut Vec<DeletedLog>) {
-    if deleted.len() <= MAX_DELETED_COUNT {
-        return;
-    }
-    deleted.sort_by_key(|log| log.window.until);
-    let mut merged = DeletedLog::from_window(deleted[0].window);
-    for log in deleted.drain(..=deleted.len() - MAX_DELETED_COUNT) {
-        merged.window = merged.window.unite(log.window);
-        let lost_windows = [merged.details.lost_window, log.details.lost_window];
-        merged.details.lost_window = lost_windows.into_iter().flatten().reduce(Window::unite);
-    }
-    deleted.push(merged);
 }
 
 fn list_patterns(source: &SourceConfig) -> BTreeSet<String> {

@@ -136,6 +136,7 @@ impl Layout {
             deletions: DeletionView {
                 logs: shared.deleted_logs.get_logs(),
                 groups: groups.map(<[String]>::to_vec),
+                hides_services: groups.is_some_and(|it| shared.deleted_logs.hides_files_from(it)),
                 resumed_ids: bounds
                     .into_iter()
                     .flat_map(SnapshotBounds::keys)

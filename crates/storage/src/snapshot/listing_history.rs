@@ -2,7 +2,7 @@
 
 use super::write_watches::{WriteState, WriteWatches};
 use foldhash::{HashMap, HashSet};
-use insitu_logfiles::{Listing, Stream};
+use insitu_logfiles::{Access, Listing, Stream};
 use insitu_query::Micros;
 use insitu_query::time::{HOUR, SECOND, get_current_time};
 use parking_lot::Mutex;
@@ -40,9 +40,9 @@ struct State {
     poll_time: Option<Micros>,
     watches: Option<WriteWatches>,
     /// By path and inode.
-    empty_files: HashMap<(PathBuf, u64), WriteState>,
+    empty_files: HashMap<(PathBuf, u64), (WriteState, Access)>,
     /// The empty files that were written and then vanished, each with the time at which a listing showed that.
-    lost_empty_files: VecDeque<(PathBuf, Micros)>,
+    lost_empty_files: VecDeque<(PathBuf, Access, Micros)>,
     listed_time: Option<Micros>,
     /// The start and the end of each time without a listing. The first has no start.
     pauses: Vec<(Micros, Micros)>,
@@ -71,10 +71,10 @@ impl ListingHistory {
     }
 
     /// The empty files that were written and deleted after `since`.
-    pub fn list_lost_empty_files(&self, since: Micros) -> Vec<PathBuf> {
+    pub fn list_lost_empty_files(&self, since: Micros) -> Vec<(PathBuf, Access)> {
         let state = self.0.lock();
-        let files = state.lost_empty_files.iter().filter(|it| it.1 > since);
-        files.map(|it| it.0.clone()).collect()
+        let files = state.lost_empty_files.iter().filter(|it| it.2 > since);
+        files.map(|it| (it.0.clone(), it.1.clone())).collect()
     }
 
     /// The first time from `since` on that is in a pause of the listings of over `max_duration`.
@@ -119,7 +119,8 @@ impl State {
             .values_mut()
             .filter(|it| it.vanished_time.is_none());
         let states = present_files.map(|file| &mut file.write_state);
-        (states.chain(self.empty_files.values_mut())).for_each(|state| fired.update_state(state));
+        (states.chain(self.empty_files.values_mut().map(|it| &mut it.0)))
+            .for_each(|state| fired.update_state(state));
         let mut archived_paths = HashSet::default();
         for stream in &listing.streams {
             for generation in &stream.generations {
@@ -158,15 +159,14 @@ impl State {
     ) {
         let mut earlier_files = std::mem::take(&mut self.empty_files);
         let watches = self.watches.get_or_insert_with(WriteWatches::open);
-        for (path, stamp) in &listing.empty_files {
-            let key = (path.clone(), stamp.inode);
-            let state = earlier_files
-                .remove(&key)
-                .filter(|it| *it != WriteState::Unknown);
-            self.empty_files
-                .insert(key, state.unwrap_or_else(|| watches.watch_file(path, 0)));
+        for file in &listing.empty_files {
+            let key = (file.path.clone(), file.stamp.inode);
+            let state = (earlier_files.remove(&key).map(|it| it.0))
+                .filter(|it| *it != WriteState::Unknown)
+                .unwrap_or_else(|| watches.watch_file(&file.path, 0));
+            self.empty_files.insert(key, (state, file.access.clone()));
         }
-        earlier_files.retain(|_, state| *state == WriteState::Unknown);
+        earlier_files.retain(|_, (state, _)| *state == WriteState::Unknown);
         if earlier_files.is_empty() {
             return;
         }
@@ -184,11 +184,10 @@ impl State {
                 || std::fs::metadata(path).is_ok_and(|it| it.ino() == inode && it.len() > 0)
                 || is_renamed_archive(path, inode)
         };
-        let lost_paths = (earlier_files.into_keys())
-            .filter(|(path, inode)| !paths.contains(path) && !has_content(path, *inode))
-            .map(|(path, _)| path);
-        self.lost_empty_files
-            .extend(lost_paths.map(|path| (path, now)));
+        let lost_files = (earlier_files.into_iter())
+            .filter(|((path, inode), _)| !paths.contains(path) && !has_content(path, *inode))
+            .map(|((path, _), (_, access))| (path, access, now));
+        self.lost_empty_files.extend(lost_files);
         let excess = self
             .lost_empty_files
             .len()

@@ -3,6 +3,7 @@
 
 mod boundaries;
 mod cursors;
+mod deleted_logs;
 mod equivalence;
 mod far_future;
 mod file_state;

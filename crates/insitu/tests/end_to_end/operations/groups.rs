@@ -26,7 +26,7 @@ fn run_query(client: &Client, arguments: &[&str]) -> (String, Value) {
     (text, summary)
 }
 
-fn add_user(installation: &Installation, name: &str, flags: &[&str]) -> Client {
+pub fn add_user(installation: &Installation, name: &str, flags: &[&str]) -> Client {
     let output = installation.run_operator_command(&[&["user", "add", name], flags].concat());
     assert_output(&output, 0, "can query");
     Client {

@@ -5,6 +5,7 @@ mod added_sources;
 mod changes;
 mod config_errors;
 mod deleted_logs;
+mod group_differential;
 mod groups;
 mod installation;
 mod kubernetes;

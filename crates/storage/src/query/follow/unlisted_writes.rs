@@ -4,13 +4,13 @@
 use super::{Poll, is_excluded_path};
 use crate::query::report::findings::MAX_TIMESTAMP_LEAD;
 use crate::snapshot::log_file::LogFile;
-use insitu_logfiles::ReadError;
+use insitu_logfiles::{Access, ReadError};
 use insitu_model::follow::{Cursors, FileCursor};
 use insitu_query::Micros;
 use insitu_query::time::{SECOND, Window};
 use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 /// A write sets the modification time up to this long before the size, and a new entry's birth time before its directory's time.
@@ -72,11 +72,15 @@ impl Poll<'_> {
         }
     }
 
-    /// Adds a gap for the empty files that were written and deleted after `previous`. Their access group is unknown, so
-    /// it has no path.
+    /// Adds a gap for the empty files that were written and deleted after `previous`. Such a file may also be of a group that the
+    /// user lacks, so the gap has no path.
     pub(super) fn report_lost_empty_files(&self, previous: &Cursors) {
-        let paths = (self.snapshot.shared.listing_history).list_lost_empty_files(previous.time);
-        if !(paths.iter()).all(|it| is_excluded_path(self.search.filter, &it.to_string_lossy())) {
+        let files = (self.snapshot.shared.listing_history).list_lost_empty_files(previous.time);
+        let may_have_matched = |(path, access): &(PathBuf, Access)| match self.search.groups {
+            Some(groups) if !access.is_granted_to(groups) => access.affects_user(groups),
+            _ => !is_excluded_path(self.search.filter, &path.to_string_lossy()),
+        };
+        if files.iter().any(may_have_matched) {
             let mut findings = self.snapshot.findings.lock();
             findings.add_gap(None, self.get_unread_window(), &ReadError::Gone);
         }
@@ -98,7 +102,9 @@ impl Poll<'_> {
         );
         // A limited user may not learn the directories of other groups.
         let visible_directories = directories.clone();
-        directories.extend(roots.iter().map(|root| root.as_path()));
+        let own_sources = (shared.sources.iter())
+            .filter(|source| (self.search.groups).is_none_or(|it| source.access.is_granted_to(it)));
+        directories.extend(own_sources.flat_map(|it| &it.roots).map(PathBuf::as_path));
         let listed = BTreeSet::from_iter(
             files
                 .iter()

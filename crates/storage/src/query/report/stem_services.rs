@@ -42,7 +42,7 @@ impl NodeSnapshot {
                 .iter()
                 .any(|test| test.matches(stem_service.as_bytes()) && !test.matches(own_service))
                 && (self.listing.streams.iter()).all(|stream| stream.path != stem_path)
-                && (self.listing.empty_files.iter()).all(|(path, _)| *path != stem_path)
+                && (self.listing.empty_files.iter()).all(|file| file.path != stem_path)
             {
                 let error = ReadError::Ambiguous(format!(
                     "it may be a rotation of the service {stem_service} or another instance's log; name {} in `paths`, or set `service`",

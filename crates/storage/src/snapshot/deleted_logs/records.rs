@@ -3,8 +3,10 @@
 use crate::cache::scans::ScanCache;
 use crate::snapshot::log_file::{LogFile, Part, hash_path};
 use foldhash::HashMap;
+use insitu_logfiles::{Access, ContentMark};
 use insitu_query::Micros;
-use insitu_query::time::{HOUR, Window};
+use insitu_query::time::{HOUR, MINUTE, Window};
+use insitu_streams::order::FileNaming;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -19,7 +21,7 @@ pub struct LogFields {
     pub stream_path: Arc<str>,
     /// `None` if the file may have been renamed since its last listing.
     pub path: Option<String>,
-    /// A limited user needs all of them.
+    /// For 0.4.0, which lacks [`Evidence::access`].
     pub groups: Vec<Arc<str>>,
     /// Has the service of every event before `tail_since`. `None` unless the index shows that.
     pub services: Option<BTreeSet<Box<[u8]>>>,
@@ -44,7 +46,7 @@ pub struct ListedLog {
     pub content_until: Micros,
     /// It is the newest of its stream, so it may have grown since `listed_at`.
     pub is_live: bool,
-    /// Its first time is a timestamp, and not a write time.
+    /// Its first time is a timestamp, and not a write time. Stored with `evidence`.
     #[serde(skip)]
     pub is_dated: bool,
     #[serde(skip)]
@@ -58,6 +60,15 @@ pub struct ListedLog {
     /// The config has lost a pattern of its source since `saved_time`.
     #[serde(skip)]
     pub is_source_changed: bool,
+    /// The [`insitu_logfiles::Listing::file_set_id`] of the last listing that had `length`, or 0 before the agent's start.
+    #[serde(skip)]
+    pub file_set_id: u64,
+    /// Stored after all logs, where earlier releases ignore it. It has no `extent`.
+    #[serde(skip)]
+    pub evidence: Evidence,
+    /// Stored with `evidence`.
+    #[serde(skip)]
+    pub end_mark: Option<ContentMark>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -69,12 +80,39 @@ pub struct DeletedLog {
     /// `None` if that was before the agent's start.
     #[serde(skip)]
     pub recorded_at: Option<Instant>,
-    /// The log as it was last listed. `None` like `recorded_at`.
-    #[serde(skip)]
-    pub listed: Option<Box<ListedLog>>,
     /// Stored after all entries, where earlier releases ignore it.
     #[serde(skip)]
     pub details: DeletionDetails,
+    /// Stored after all `details`.
+    #[serde(skip)]
+    pub evidence: Evidence,
+}
+
+/// What 0.4.0 did not store of a log.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Evidence {
+    /// `None` if the log may be of any group.
+    pub access: Option<Access>,
+    /// Of an event that is dated before the first one.
+    pub oldest_time: Option<Micros>,
+    /// `None` if the entry stands for several logs.
+    pub extent: Option<Extent>,
+    /// The entry stands for several logs, and no retention explains their loss.
+    pub is_hole: bool,
+}
+
+/// The longest content that a listing had, with which a later file is compared.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Extent {
+    pub generation_id: u64,
+    pub first_time: Micros,
+    pub length: Option<u64>,
+    pub end_mark: Option<ContentMark>,
+    /// The ends of [`ListedLog::window`] and [`ListedLog::content_until`].
+    pub known_until: Micros,
+    pub content_until: Micros,
+    /// The generation has reached `length` again, with other content.
+    pub is_overwritten: bool,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -87,9 +125,21 @@ pub struct DeletionDetails {
 }
 
 impl ListedLog {
-    /// Whether unindexed content may have events after `window`.
-    pub fn has_unknown_end(&self) -> bool {
-        self.content_until > self.window.until
+    pub fn get_extent(&self, generation_id: u64) -> Extent {
+        Extent {
+            generation_id,
+            first_time: self.window.since,
+            length: self.length,
+            end_mark: self.end_mark,
+            known_until: self.window.until,
+            content_until: self.content_until,
+            is_overwritten: false,
+        }
+    }
+
+    /// Whether the later listing `file_set_id` has this generation with only `length`, as after a shorter copy has replaced it.
+    pub fn is_cut_to(&self, length: Option<u64>, file_set_id: u64) -> bool {
+        length.is_some() && length < self.length && file_set_id > self.file_set_id
     }
 
     /// `known` is from another listing, which may be the later one, or have read the first events that this one could not.
@@ -98,9 +148,20 @@ impl ListedLog {
         let is_shorter = self.length.is_some() && self.length < known.length;
         if is_shorter || known.is_dated && !self.is_dated {
             (self.window, self.is_dated) = (known.window, known.is_dated);
-            self.content_until = known.content_until;
-            self.length = known.length;
+            self.content_until = match self.length > known.length {
+                true => known.content_until.max(self.content_until),
+                false => known.content_until,
+            };
             self.fields.clone_from(&known.fields);
+        }
+        if self.length < known.length {
+            (self.length, self.end_mark) = (known.length, known.end_mark);
+            self.file_set_id = known.file_set_id;
+        }
+        // Only the listing of a query that has scanned the file knows its late lines.
+        if self.window.since == known.window.since {
+            let times = [self.evidence.oldest_time, known.evidence.oldest_time];
+            self.evidence.oldest_time = times.into_iter().flatten().min();
         }
     }
 }
@@ -113,9 +174,27 @@ impl DeletedLog {
             stream_hash: 0,
             window,
             recorded_at: None,
-            listed: None,
             details: DeletionDetails::default(),
+            evidence: Evidence::default(),
         }
+    }
+
+    /// `window`, with the times of late lines.
+    pub fn get_possible_window(&self) -> Window {
+        let since = self.evidence.oldest_time.unwrap_or(Micros::MAX);
+        Window {
+            since: since.min(self.window.since),
+            ..self.window
+        }
+    }
+
+    /// [`DeletionDetails::lost_window`], with the times of late lines if the log's start is lost too.
+    pub fn get_lost_window(&self) -> Option<Window> {
+        let mut window = self.details.lost_window?;
+        if window.since == self.window.since {
+            window.since = self.get_possible_window().since;
+        }
+        Some(window)
     }
 }
 
@@ -157,6 +236,18 @@ pub fn get_start_time(file: &LogFile, scan_cache: &ScanCache) -> Micros {
     (file.head.first_time).unwrap_or_else(|| file.get_known_window(scan_cache).since)
 }
 
+/// The time of the last event of `file`, which the index does not cover. That is its last write, since the next file may overlap
+/// it. But a rotation that was written at once and well after the next one began, as a copy is, has no such time.
+fn estimate_end(file: &LogFile, next: Option<&LogFile>) -> Micros {
+    let generation = &file.content.generation;
+    let write_duration = (generation.get_birth_time()).map(|time| generation.modified - time);
+    let is_copy = file.get_stream().naming == FileNaming::Rotations
+        && write_duration.is_some_and(|duration| (0..MINUTE).contains(&duration));
+    (next.and_then(|next| next.head.first_time))
+        .filter(|&time| is_copy && time.saturating_add(MINUTE) < generation.modified)
+        .unwrap_or(generation.modified)
+}
+
 /// Those of `files` whose index `is_needed` accepts, by generation ID.
 pub fn describe_files(
     files: &[LogFile],
@@ -174,7 +265,7 @@ pub fn describe_files(
             }
             let generation = &file.content.generation;
             let known = file.get_known_window(scan_cache);
-            let next_time = files.get(index + 1).and_then(|next| next.head.first_time);
+            let since = file.head.first_time.unwrap_or(known.since);
             let is_live = index + 1 == files.len();
             let log = ListedLog {
                 stream_hash,
@@ -182,15 +273,10 @@ pub fn describe_files(
                 fields: Some(LogFields::from_file(file, stream_path.clone(), is_live)),
                 saved_time: None,
                 length: generation.length,
-                window: Window {
-                    since: file.head.first_time.unwrap_or(known.since),
-                    ..known
-                },
+                window: Window { since, ..known },
                 content_until: match file.get_unindexed_length() {
                     0 => known.until,
-                    _ => known
-                        .until
-                        .max(generation.modified.min(next_time.unwrap_or(Micros::MAX))),
+                    _ => known.until.max(estimate_end(file, files.get(index + 1))),
                 }
                 .min(generation.modified.saturating_add(MAX_TIMESTAMP_LEAD)),
                 is_live,
@@ -199,6 +285,13 @@ pub fn describe_files(
                 listed_at: now,
                 first_listed_at: now,
                 is_source_changed: false,
+                file_set_id: file.listing.file_set_id,
+                evidence: Evidence {
+                    access: Some(generation.get_access().clone()),
+                    oldest_time: (known.since < since).then_some(known.since),
+                    ..Evidence::default()
+                },
+                end_mark: generation.get_end_mark(),
             };
             listed.insert(generation.id, log);
         }

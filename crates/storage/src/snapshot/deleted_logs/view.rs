@@ -4,7 +4,6 @@ use super::records::{DeletedLog, LogFields, get_start_time};
 use crate::cache::scans::ScanCache;
 use crate::snapshot::log_file::{LogFile, hash_path};
 use foldhash::{HashMap, HashSet};
-use insitu_logfiles::Access;
 use insitu_model::coverage::DeletedContent;
 use insitu_query::Micros;
 use insitu_query::filter::{Filter, Predicate, Target};
@@ -16,6 +15,8 @@ pub struct DeletionView {
     pub logs: Arc<Vec<DeletedLog>>,
     /// Those of a limited user.
     pub groups: Option<Vec<String>>,
+    /// The user lacks a group. A log's `services` are those of its index segment, which has files of all groups.
+    pub hides_services: bool,
     /// The generations of a resumed query's first snapshot. If one is missing, that is a `gone` gap.
     pub resumed_ids: HashSet<u64>,
 }
@@ -32,12 +33,13 @@ enum MatchScope {
 impl DeletionView {
     /// The times that may have had an event that matches one of `filters`, or any event if there is no filter.
     pub fn list_windows(&self, filters: &[&Filter], node: &str) -> Vec<Window> {
-        let get_window = |log: &DeletedLog| match find_match_scope(log, filters, node) {
-            MatchScope::All => Some(log.window),
+        let get_window = |log: &DeletedLog| match self.find_match_scope(log, filters, node) {
+            MatchScope::All => Some(log.get_possible_window()),
             MatchScope::Tail(since) => Some(cut_window(log.window, since)),
             MatchScope::None => None,
         };
-        Vec::from_iter(self.logs.iter().filter_map(get_window))
+        let logs = self.logs.iter().filter(|log| self.is_of_groups(log));
+        Vec::from_iter(logs.filter_map(get_window))
     }
 
     /// The listed content of `window` that `files`, which are all of the snapshot's, lack.
@@ -50,7 +52,7 @@ impl DeletionView {
         scan_cache: &ScanCache,
     ) -> Vec<DeletedContent> {
         let logs = self.logs.iter().filter(|log| self.is_visible(log));
-        let logs = logs.filter_map(|log| Some((log, log.details.lost_window?)));
+        let logs = logs.filter_map(|log| Some((log, log.get_lost_window()?)));
         let logs = Vec::from_iter(logs.filter(|(_, lost_window)| lost_window.overlaps(window)));
         if logs.is_empty() {
             return Vec::new();
@@ -60,9 +62,10 @@ impl DeletionView {
         // A live file is newer than its rotations, whatever its timestamps say.
         let is_rotation = |file: &&LogFile| file.content.generation.path != file.get_stream().path;
         let mut rotation_starts = HashMap::<u64, Micros>::default();
-        let mut file_starts = HashSet::default();
+        let (mut file_starts, mut stream_paths) = (HashSet::default(), HashMap::default());
         for files in files.chunk_by(|left, right| left.stream_index == right.stream_index) {
             let stream_hash = hash_path(&files[0].get_stream().path);
+            stream_paths.insert(stream_hash, &files[0].get_stream().path);
             file_starts.extend(files.iter().map(|file| (stream_hash, file.head.first_time)));
             if let Some(file) = files.iter().find(is_rotation) {
                 let start = rotation_starts.entry(stream_hash).or_insert(Micros::MAX);
@@ -74,16 +77,23 @@ impl DeletionView {
             if listed_ids.contains(&log.generation_id) {
                 continue;
             }
-            let fields = log.details.fields.as_ref();
+            let fields = self.get_fields(log);
+            let since = (log.details.lost_window).map_or(lost_window.since, |it| it.since);
+            let extent = log.evidence.extent.as_ref();
+            let is_older = |file: &LogFile| get_start_time(file, scan_cache) < lost_window.until;
             let has_older_content = (rotation_starts.get(&log.stream_hash))
-                .is_some_and(|&start| start < lost_window.since)
-                || log.details.is_start_kept
-                    && file_starts.contains(&(log.stream_hash, Some(log.window.since)));
-            let scope = find_match_scope(log, filters, node);
+                .is_some_and(|&start| start < since)
+                || (log.details.is_start_kept
+                    && (file_starts.contains(&(log.stream_hash, Some(log.window.since)))
+                        || extent.is_some_and(|it| listed_ids.contains(&it.generation_id))))
+                || (log.evidence.is_hole && files.iter().any(is_older));
+            let scope = self.find_match_scope(log, filters, node);
+            let listed_path = || Some(stream_paths.get(&log.stream_hash)?.to_string_lossy().into());
             let content = DeletedContent {
                 window: lost_window.intersect(window),
-                path: fields.map(|fields| fields.stream_path.to_string()),
-                is_hole: fields.is_some() && has_older_content,
+                path: (fields.map(|fields| fields.stream_path.to_string()))
+                    .or_else(|| listed_path().filter(|_| log.details.fields.is_none())),
+                is_hole: has_older_content,
                 may_match: scope == MatchScope::All,
             };
             if let MatchScope::Tail(since) = scope
@@ -112,17 +122,41 @@ impl DeletionView {
         let logs = self.logs.iter().filter(|log| {
             log.window.until > since
                 && self.is_visible(log)
-                && find_match_scope(log, &[filter], node) != MatchScope::None
+                && self.find_match_scope(log, &[filter], node) != MatchScope::None
         });
-        Vec::from_iter(logs.map(|log| Some(log.details.fields.as_ref()?.stream_path.to_string())))
+        Vec::from_iter(logs.map(|log| Some(self.get_fields(log)?.stream_path.to_string())))
     }
 
     fn is_visible(&self, log: &DeletedLog) -> bool {
-        let is_allowed = match (&self.groups, &log.details.fields) {
-            (Some(groups), Some(fields)) => Access::has_required_groups(groups, &fields.groups),
-            _ => true,
+        self.is_of_groups(log) && !self.resumed_ids.contains(&log.generation_id)
+    }
+
+    /// Whether the log may have had lines of the user's groups.
+    fn is_of_groups(&self, log: &DeletedLog) -> bool {
+        (self.groups.as_ref().zip(log.evidence.access.as_ref()))
+            .is_none_or(|(groups, it)| it.is_granted_to(groups) || it.affects_user(groups))
+    }
+
+    /// `None` also if the user may not see them.
+    fn get_fields<'a>(&self, log: &'a DeletedLog) -> Option<&'a LogFields> {
+        let is_granted = (self.groups.as_ref().zip(log.evidence.access.as_ref()))
+            .is_none_or(|(groups, access)| access.is_granted_to(groups));
+        log.details.fields.as_ref().filter(|_| is_granted)
+    }
+
+    fn find_match_scope(&self, log: &DeletedLog, filters: &[&Filter], node: &str) -> MatchScope {
+        let fields = self.get_fields(log);
+        let may_match = |tests_services| {
+            let mut filters = filters.iter();
+            filters.any(|filter| may_match_filter(fields, filter, node, tests_services))
         };
-        is_allowed && !self.resumed_ids.contains(&log.generation_id)
+        if filters.is_empty() || may_match(!self.hides_services) {
+            return MatchScope::All;
+        }
+        match fields.and_then(|fields| fields.tail_since) {
+            Some(since) if may_match(false) => MatchScope::Tail(since),
+            _ => MatchScope::None,
+        }
     }
 }
 
@@ -131,21 +165,6 @@ fn cut_window(window: Window, since: Micros) -> Window {
     Window {
         since: since.min(window.until.saturating_sub(1)).max(window.since),
         ..window
-    }
-}
-
-fn find_match_scope(log: &DeletedLog, filters: &[&Filter], node: &str) -> MatchScope {
-    let fields = log.details.fields.as_ref();
-    let may_match = |tests_services| {
-        let mut filters = filters.iter();
-        filters.any(|filter| may_match_filter(fields, filter, node, tests_services))
-    };
-    if filters.is_empty() || may_match(true) {
-        return MatchScope::All;
-    }
-    match fields.and_then(|fields| fields.tail_since) {
-        Some(since) if may_match(false) => MatchScope::Tail(since),
-        _ => MatchScope::None,
     }
 }
 

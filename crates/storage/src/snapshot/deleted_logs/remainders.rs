@@ -1,0 +1,93 @@
+//! How much of a lost log another file still has: a rewrite, a restored backup, or the copy that `copytruncate` has made.
+
+use super::records::{DeletedLog, Extent};
+use crate::snapshot::log_file::LogFile;
+use crate::snapshot::stream::tail::Tail;
+use insitu_model::store::Work;
+use insitu_query::Micros;
+use insitu_query::time::Window;
+use std::sync::Arc;
+
+#[derive(Clone, Copy)]
+pub enum Remainder {
+    /// The file has all the events, though maybe edited.
+    All,
+    /// The file is shorter.
+    Start {
+        last_time: Option<Micros>,
+        /// It has the lost log's ID, so it is no edit.
+        is_same_generation: bool,
+    },
+    /// The file was cut and has grown again, which hides where.
+    Regrown,
+}
+
+/// `file` starts like the log of `extent`. It reads the file, so call it without a lock.
+pub fn find_remainder(extent: &Extent, file: &LogFile, work: &Arc<Work>) -> Remainder {
+    let generation = &file.content.generation;
+    let report_progress = || work.report_progress();
+    let Some(lost_length) = extent.length.filter(|_| !generation.is_binary) else {
+        return Remainder::All;
+    };
+    if (extent.end_mark).is_some_and(|mark| generation.has_end_mark(&mark, &report_progress)) {
+        return Remainder::All;
+    }
+    let read_last_time = |end| Tail::read(&file.content, end, work).ok()?.max_time;
+    match generation.refresh_length().length {
+        Some(length) if length >= lost_length => {
+            match read_last_time(Some(lost_length)) > Some(extent.content_until) {
+                true => Remainder::Regrown,
+                false => Remainder::All,
+            }
+        }
+        length => Remainder::Start {
+            last_time: read_last_time(length),
+            is_same_generation: generation.id == extent.generation_id && length.is_some(),
+        },
+    }
+}
+
+impl DeletedLog {
+    /// Leaves only the times that `remainder` lacks. Returns false if there are none.
+    pub(super) fn subtract_remainder(&mut self, remainder: Remainder) -> bool {
+        let Some(extent) = &mut self.evidence.extent else {
+            return true;
+        };
+        self.details.is_start_kept = true;
+        let (time, is_same_generation) = match remainder {
+            Remainder::All => return false,
+            Remainder::Regrown => {
+                extent.is_overwritten = true;
+                return true;
+            }
+            Remainder::Start {
+                last_time: None, ..
+            } => return true,
+            Remainder::Start {
+                last_time: Some(time),
+                is_same_generation,
+            } => (time, is_same_generation),
+        };
+        let subtract_start = |window: Window| {
+            let is_before_known_end = time + 1 < extent.known_until.min(window.until);
+            let has_unknown_end = extent.content_until > extent.known_until;
+            let since = match time {
+                // The file has grown again.
+                _ if time > extent.content_until => window.since,
+                // The lost events may have the time of the last remaining one.
+                _ if is_same_generation => time,
+                _ if is_before_known_end => time + 1,
+                // So may the unindexed ones, and any time up to the last write.
+                _ if time < extent.content_until && has_unknown_end => time,
+                // An edit has kept the last known event.
+                _ => return None,
+            };
+            Some(Window {
+                since: since.min(window.until - 1),
+                ..window
+            })
+        };
+        self.details.lost_window = self.details.lost_window.and_then(subtract_start);
+        true
+    }
+}
