@@ -8,7 +8,7 @@
 
 **Fix.** The link writes `~>`. On `real-stack` and `train-ticket`, the edges of the find now open 48, 23, 194, 1 and 1 traces.
 
-Three differences remain, and the guide states them. The table counts calls, and a trace may have several. A call that straddles the window's end counts by other events than its link tests. A p99 also opens the calls whose duration is in doubt, as `possible` matches after the slowest: 3,467 of 15,578 for `access → checkout`. An edge filter on outlines would end the last two, but would read the spans of all traces, where `~>` reads only those with both services.
+Three differences remain, of which the last two are the open bug 1660a. The table counts calls, and a trace may have several. A call that straddles the window's end counts by other events than its link tests. A p99 also opens the calls whose duration is in doubt, as `possible` matches after the slowest: 3,467 of 15,578 for `access → checkout`. An edge filter on outlines would end the last two, but would read the spans of all traces, where `~>` reads only those with both services.
 
 **Cost.** None.
 

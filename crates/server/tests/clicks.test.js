@@ -85,6 +85,14 @@ test("an edge without parent IDs opens the traces that have such a call", async 
   }
 });
 
+test("known issue: an edge counts a call before the window, whose trace its link lacks", async () => {
+  await ui.openQuery("", { view: "graph", since: "2026-03-01T10:00:45Z", until: "2026-03-01T10:31:00Z" });
+  await ui.waitForText("#results tr", /checkout → payment ~\s*54/);
+  await ui.page.click('#results a:text("checkout → payment")');
+  await ui.waitForText("#coverage", "COMPLETE");
+  await waitForCount(53);
+});
+
 for (const by of ["service", "node"]) {
   test(`a group by ${by} opens and excludes exactly its traces, although all have its value`, async () => {
     await ui.openQuery("{failed}", { by });
