@@ -320,9 +320,10 @@ pub async fn announce_change(deployment: &mut Deployment) -> anyhow::Result<()> 
     deployment.publish_next_serial()?;
     let network = &TlsNetwork::for_user(deployment.operator.clone())?;
     let signed = deployment.get_published_inventory();
-    // Another agent would also get the changes that the operator has not published yet.
+    if (deployment.agent_inventories.iter()).all(|(_, enforced)| *enforced != previous) {
+        println!("this also publishes the directory's earlier changes");
+    }
     let deliveries = (deployment.agent_inventories.iter())
-        .filter(|(_, enforced)| *enforced == previous)
         .filter_map(|(name, _)| signed.inventory.find_node(name))
         .map(|node| network.exchange_inventory(&node.name, &node.address, Some(signed)));
     // The user's client also carries the inventory, so a failure needs no report.

@@ -14,6 +14,7 @@ use insitu_protocol::watch::{Pacing, Signal, watch};
 use insitu_protocol::{
     FileLength, FileOwner, Frame, FromClient, Hello, Losses, ToClient, Wire, WireError,
 };
+use insitu_trust::{Inventory, is_roster_serial};
 use std::sync::Arc;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -165,7 +166,12 @@ impl Connection {
             ToClient::Inventory(signed) => {
                 let pinned = inventory.ok_or(WireError::Malformed)?;
                 pinned.store.import_inventory(&signed);
+                // A charter that comes to a client with a roster only brings revocations.
+                let is_same_kind = |other: &Arc<Inventory>| {
+                    is_roster_serial(other.serial) || !is_roster_serial(pinned.content.serial)
+                };
                 self.has_unlisted_nodes = (pinned.store.parse_inventory(&signed))
+                    .filter(is_same_kind)
                     .is_some_and(|other| has_unlisted_nodes(&pinned.content, &other));
             }
             ToClient::NeedInventory => {

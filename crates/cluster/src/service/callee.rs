@@ -62,11 +62,7 @@ pub(super) async fn serve_caller(agent: &Agent, caller: &str, mut open: Open, mu
     let may_make_first_call = attachment.is_none();
     let attachment = match (attachment, open.start.take()) {
         (Some(attachment), _) => Ok(attachment),
-        (None, Some(mut start)) => {
-            let confirmation = confirm_start(resources, &mut start, &mut wire);
-            let Ok(Ok(())) = timeout(AGE_TIMEOUT, confirmation).await else {
-                return;
-            };
+        (None, Some(start)) => {
             let session = open_session(agent, caller, &open, start, &mut wire).await;
             session.map_err(|refusal| {
                 resources.record_refusal(caller, &refusal.cause);
@@ -108,7 +104,7 @@ async fn open_session(
     agent: &Agent,
     caller: &str,
     open: &Open,
-    start: Start,
+    mut start: Start,
     wire: &mut Wire,
 ) -> Result<Attachment, Refusal> {
     let Agent {
@@ -152,6 +148,13 @@ async fn open_session(
         direct_caller,
         &open.call,
     )?;
+    // A replay gets its refusal, and no other message.
+    if !sessions.has_seen_query(&verified) {
+        let confirmation = timeout(AGE_TIMEOUT, confirm_start(resources, &mut start, wire)).await;
+        let cause = "the caller has not stated the query's age";
+        (confirmation.ok().and_then(Result::ok))
+            .ok_or_else(|| Refusal::new(GapReason::Unreachable, cause))?;
+    }
     Session::open(
         resources,
         sessions,

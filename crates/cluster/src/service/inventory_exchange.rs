@@ -36,6 +36,16 @@ pub(crate) async fn synchronize_inventory(
         resources.membership.import_update(signed_inventory).await;
         wire.reader.max_message_bytes = usual_limit;
     }
+    if is_roster_serial(client_version.serial)
+        && let Some(store) = resources.verifier.get_store()
+        && let Some((charter, roster)) = store.find_pending_charter().zip(store.get_roster())
+        && charter.revocations != roster.charter.revocations
+    {
+        // A server with sign-in enforces these revocations too, and no roster has them yet.
+        let message = ToClient::Inventory(charter.as_bytes().to_vec().into());
+        let send = timeout(TRANSFER_TIMEOUT, wire.writer.send(&message));
+        send.await.map_err(|_| WireError::Closed)??;
+    }
     // After a conflict, the client must know before its first record whether the result lacks nodes.
     let version = resources.membership.get_inventory().1;
     let is_conflict = !is_roster_serial(client_version.serial) && client_version != version;

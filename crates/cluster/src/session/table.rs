@@ -249,6 +249,11 @@ impl Sessions {
         self.table.lock().entries.get_mut(&query_id)?.attach()
     }
 
+    pub fn has_seen_query(&self, verified: &super::VerifiedQuery) -> bool {
+        let key = (verified.expiry, verified.query.id);
+        self.table.lock().used_queries.contains(&verified.user, key)
+    }
+
     /// Attaches to `session`, or to an earlier session of the same query if there is one.
     pub fn insert(&self, session: &Arc<Session>) -> Result<Attachment, GapReason> {
         let mut table = self.table.lock();

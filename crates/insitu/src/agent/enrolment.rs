@@ -38,6 +38,8 @@ pub struct PoolConfig {
     pub pool: String,
     /// `None` if the pool has been removed.
     pub settings: Option<String>,
+    /// Why the last attempt to apply newer settings failed.
+    pub error: Option<String>,
 }
 
 impl PoolConfig {
@@ -102,6 +104,7 @@ impl PoolNode {
             node: self,
             pool,
             settings,
+            error: None,
         };
         Ok((config_path, (setup, config)))
     }

@@ -138,7 +138,13 @@ impl LogStore for ReloadableStore {
     }
 
     fn get_status(&self) -> StoreStatus {
-        self.get_store().get_status()
+        let mut status = self.get_store().get_status();
+        let error = (self.find_new_pool_settings())
+            .and_then(|_| self.pool_config.as_ref()?.read().error.clone());
+        status.notices.extend(error.map(|error| {
+            format!("the node answers no query, since it cannot apply its pool's settings: {error}")
+        }));
+        status
     }
 
     fn limit_to_groups(&self, groups: &[String]) -> Arc<dyn LogStore> {
@@ -247,8 +253,10 @@ impl Reloader {
         let pool_config = self.store.pool_config.clone();
         if let Some((pool_config, settings)) = pool_config.zip(self.store.find_new_pool_settings())
         {
-            let config = pool_config.read().create_config(&settings)?;
-            self.apply_config(config)?;
+            let config = pool_config.read().create_config(&settings);
+            let result = config.and_then(|config| self.apply_config(config));
+            pool_config.write().error = result.as_ref().err().map(|error| format!("{error:#}"));
+            result?;
             pool_config.write().settings = Some(settings);
         }
         let inventory = self.trust.get_inventory();
@@ -270,7 +278,12 @@ impl Reloader {
     }
 
     fn reload(&mut self) -> anyhow::Result<()> {
-        let config = AgentFile::load(&self.path)?;
+        // A pool's file is outdated if the disk was full when its settings came.
+        let pool_config = (self.store.pool_config.as_ref()).and_then(|pool_config| {
+            let pool_config = pool_config.read();
+            Some(pool_config.create_config(pool_config.settings.as_ref()?))
+        });
+        let config = pool_config.unwrap_or_else(|| AgentFile::load(&self.path))?;
         self.trust.reload_inventory()?;
         self.apply_config(config)?;
         self.apply_inventory()

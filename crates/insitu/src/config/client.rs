@@ -16,7 +16,7 @@ use insitu_trust::{
 };
 use parking_lot::RwLock;
 use serde::Deserialize;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -56,6 +56,8 @@ pub struct ClientSetup {
     addresses: HashMap<String, String>,
     /// The newer of the configured inventory and the one at `adopted_path`.
     inventory: RwLock<SignedInventory>,
+    /// Those of a charter that the registrars have yet to adopt. No later inventory lifts a revocation.
+    pending_revocations: RwLock<HashSet<String>>,
     /// Where an inventory from a coordinator is stored.
     adopted_path: PathBuf,
     /// Why the last inventory from a coordinator could not be adopted or stored.
@@ -86,6 +88,7 @@ impl ClientSetup {
             addresses,
             default_links: file.link,
             inventory: RwLock::new(adopted.unwrap_or(installed)),
+            pending_revocations: RwLock::default(),
             adopted_path,
             import_error: RwLock::default(),
         })
@@ -143,6 +146,7 @@ impl ClientSetup {
         let signed = SignedInventory::parse_any(signed_inventory, &self.credential)?;
         let mut current = self.inventory.write();
         if signed.inventory.serial <= current.inventory.serial {
+            (self.pending_revocations.write()).extend(signed.revocations.into_keys());
             return Ok(());
         }
         *current = signed;
@@ -162,6 +166,7 @@ impl ClientInventory for ClientSetup {
 
     fn has_revocation(&self, user: &str) -> bool {
         self.inventory.read().revocations.contains_key(user)
+            || self.pending_revocations.read().contains(user)
     }
 
     fn export_inventory(&self) -> Vec<u8> {
