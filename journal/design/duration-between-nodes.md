@@ -10,4 +10,27 @@
 
 These were compared on paper. The configured bound decides, so the count does not depend on the coordinator. A clock that is measured beyond it widens the range.
 
-**Left.** Up to the skew bound of queueing after a caller's last event does not count, since a fast clock gives the same lines.
+## Bounds
+
+That range missed a worker that ended 450 ms after its caller, and took whole seconds, single events and a timeline's shifts as exact.
+
+| Option for the upper bound | Result |
+| --- | --- |
+| Add the skew bound wherever two nodes take part | Rejected above |
+| Use measured times wherever they exist | Rejected on paper: the count would follow the coordinator for each skewed trace |
+| The logged times, with their resolution, and more only if the bound or a measurement proves it | Built. An enclosing caller stays exact |
+| The full second of an access line | Rejected on paper: each of real-stack's requests has one, so none would be certain below a second |
+
+A span takes a child that is logged within it, and is no longer, to be within it. Any other child gives a range by the skew bound, and measured clocks decide only the certainty.
+
+Certain and all matches of `{*}`, without clock measurements. A cell with one figure is unchanged.
+
+| Pattern | real-stack | train-ticket | Online Boutique |
+| --- | --- | --- | --- |
+| `duration>100ms` | 1,100 of 1,100 | 166 of 166, then 166 of 167 | 197 of 197 |
+| `duration<100ms` | 14,467 of 14,467 | 92 of 92, then 91 of 92 | 50 of 50 |
+| `duration>1s` | 93 of 93 | 8 of 8 | 192 of 192 |
+| `span_duration>100ms` | 1,100 of 15,134 | 162 of 222 | 197 of 224 |
+| `span_duration<100ms` | 15,579 of 15,579 | 253 of 257 | 247 of 247 |
+
+**Left.** An unmeasured clock error can move queued work into its caller's events. An ordinary call gives the same lines.

@@ -280,8 +280,11 @@ impl Clocks {
     }
 
     /// Whether the clocks of some of `events` were measured further apart than the bound.
-    pub(crate) fn is_beyond_bound(&self, events: &[TraceEvent]) -> bool {
-        let offsets = events.iter().filter_map(|event| self.get_offset(event));
+    pub(crate) fn is_beyond_bound<'a>(
+        &self,
+        events: impl Iterator<Item = &'a TraceEvent> + Clone,
+    ) -> bool {
+        let offsets = events.filter_map(|event| self.get_offset(event));
         let has_step = offsets.clone().any(|offset| self.spans_step(offset));
         let (low, high) = offsets.fold((Micros::MIN, Micros::MAX), |(low, high), offset| {
             (low.max(offset.low), high.min(offset.high))

@@ -192,7 +192,7 @@ impl Outcome {
             }
             Outcome::UndecidedIds => "an event has several candidates for its trace or request ID".into(),
             Outcome::AmbiguousEvent => "an event lies in an ambiguous gap".into(),
-            Outcome::UncertainDuration => "the duration depends on the clocks of two nodes".into(),
+            Outcome::UncertainDuration => "the timestamps' resolution, the clocks of two nodes or a single event leave the duration open".into(),
             Outcome::UnknownSpans => "the trace has too many events to test its spans".into(),
             Outcome::InferredNesting => "no logged parent ID proves the call, which is inferred from timestamps".into(),
             Outcome::UnknownParent => "timestamps do not suggest the call, but only a logged parent ID (`fields.parent_span_id`) rules it out; `~>` leaves such matches out".into(),
@@ -563,7 +563,7 @@ impl<'a> Evaluator<'a> {
                 }
                 let witness_length = self.witness.len();
                 // A certain match removes the trace, and the count must not depend on the coordinator's measurements.
-                let ignores_offsets = !self.context.clocks.is_beyond_bound(events);
+                let ignores_offsets = !self.context.clocks.is_beyond_bound(events.iter());
                 let outer_ignores = std::mem::replace(&mut self.ignores_offsets, ignores_offsets);
                 let negated = self.evaluate_expression(right, events, is_settled);
                 self.ignores_offsets = outer_ignores;

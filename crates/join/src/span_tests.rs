@@ -1,7 +1,8 @@
 //! Tests `>`, `>>` and `span_duration` on a trace's span tree.
 
 use crate::evaluator::Outcome;
-use insitu_model::timeline::{OutlineSpan, TraceSpans};
+use insitu_model::timeline::{OutlineSpan, SpanDuration, TraceSpans};
+use insitu_query::Micros;
 use insitu_query::pattern::{Call, DurationRange};
 
 /// Events are named by their index in [`TraceSpans::event_spans`]. Each test returns `None` if it fails.
@@ -48,6 +49,13 @@ impl SpanTests<'_> {
             false => (caller_index + 1..caller_span.subtree_end).contains(&callee_index),
         };
         if caller_span.logged_root != callee_span.logged_root {
+            if is_shown
+                && !call.is_direct
+                && caller_span.proven_root == callee_span.proven_root
+                && caller_span.id_group != callee_span.id_group
+            {
+                return Some(Outcome::Certain);
+            }
             let is_possible = is_shown || self.may_be_moved(call, callee);
             return is_possible.then_some(Outcome::InferredNesting);
         }
@@ -82,33 +90,35 @@ impl SpanTests<'_> {
 
     pub fn test_duration(&self, range: DurationRange, event: u32) -> Option<Outcome> {
         let (_, span) = self.get_span(event);
-        let Some(duration) = span.duration else {
-            let is_ruled_out =
-                range.min > range.max || !self.is_negated && self.is_shorter_than(span, range);
-            return (!is_ruled_out).then_some(Outcome::UnknownSpanDuration);
-        };
-        if range.contains(duration) != range.contains(duration - span.inferred_lead) {
-            return Some(Outcome::InferredSpanStart);
+        let SpanDuration {
+            mut possible,
+            mut measured,
+            own_min,
+        } = span.bounds;
+        // A certain match of a negated test removes the trace, and the count must not depend on measurements.
+        if self.is_negated {
+            measured = (measured.0.min(possible.0), measured.1.max(possible.1));
+            possible.1 = span.duration.map_or(Micros::MAX, |_| possible.1);
+        }
+        let inferred = span.duration.filter(|_| span.has_inferred_start);
+        let overlaps = |(min, max): (Micros, Micros)| range.min.max(min) <= range.max.min(max);
+        let is_proven = range.contains(measured.0) && range.contains(measured.1);
+        if span.duration.is_none() {
+            return overlaps(possible).then_some(Outcome::UnknownSpanDuration);
+        }
+        if !is_proven && overlaps(possible) {
+            return Some(Outcome::UncertainDuration);
+        }
+        if !is_proven || inferred.is_some_and(|duration| duration > range.max) {
+            let is_possible = is_proven || inferred.is_some_and(|max| overlaps((possible.0, max)));
+            return is_possible.then_some(Outcome::InferredSpanStart);
         }
         let has_upper_bound = range.max < DurationRange::ALL.max;
-        let depends_on_other_events = has_upper_bound || span.extent.1 - span.extent.0 < range.min;
-        range.contains(duration).then_some(match () {
+        let depends_on_other_events = has_upper_bound || own_min < range.min;
+        Some(match () {
             () if depends_on_other_events && !self.is_covered => Outcome::UncoveredSpan,
             () if has_upper_bound && !self.is_settled => Outcome::UnsettledSpan,
             () => Outcome::Certain,
         })
-    }
-
-    /// Whether the logged parent of `span` has events on both sides of it, and is too short for `range`.
-    fn is_shorter_than(&self, span: &OutlineSpan, range: DurationRange) -> bool {
-        span.parent
-            .filter(|_| !span.is_inferred)
-            .is_some_and(|parent| {
-                let parent = &self.tree.spans[parent as usize];
-                let (start, end) = (parent.extent.0, parent.extent.1 + parent.resolution - 1);
-                parent.duration.is_some()
-                    && (start..=end).contains(&span.extent.0)
-                    && end - start < range.min
-            })
     }
 }

@@ -2,13 +2,13 @@
 
 use crate::clocks::{Clocks, TraceEvent};
 use foldhash::HashMap;
-use insitu_model::facts::EventFacts;
+use insitu_model::facts::{EventFacts, NO_STATED_DURATION};
 use insitu_model::store::{TupleRun, get_log_id};
+use insitu_query::Micros;
 use insitu_query::pattern::StepMask;
-use insitu_query::{Micros, Resolution};
 use std::cmp::Reverse;
 
-/// Bounds on the duration of a trace. They differ only if it depends on two clocks.
+/// Bounds on the duration of a trace.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TraceDuration {
     pub min: Micros,
@@ -24,16 +24,91 @@ impl From<Micros> for TraceDuration {
     }
 }
 
-/// The longest time between two of `events` on one node, or the longest duration that one states. The time between two
-/// nodes replaces it if no error of `clocks` makes that shorter. Each event comes with the duration that it states, or 0.
-/// May reorder `events`.
+/// Bounds the longest time between two of `events`, or the longest duration that one states. Each event comes with its
+/// [`EventFacts::duration`]. May reorder `events`.
+///
+/// The lower bound holds under any error of `clocks`. The upper bound takes the times of different nodes as logged,
+/// unless the bound or a measurement proves more. Otherwise each trace on two nodes would be in doubt.
 pub fn measure_duration(events: &mut [(TraceEvent, Micros)], clocks: &Clocks) -> TraceDuration {
-    events.sort_unstable_by_key(|(event, _)| event.node);
+    if let [] | [(_, NO_STATED_DURATION)] = events {
+        return TraceDuration {
+            min: 0,
+            max: Micros::MAX,
+        };
+    }
+    events.sort_unstable_by_key(|(event, _)| (event.node, event.stream));
+    let stated = events
+        .iter()
+        .map(|(_, duration)| *duration)
+        .fold(0, Micros::max);
     let nodes = events.chunk_by(|left, right| left.0.node == right.0.node);
-    let stated_durations = events.iter().map(|(_, duration)| *duration);
-    let local = (nodes.map(measure_extent).chain(stated_durations)).fold(0, Micros::max);
-    let between_nodes = measure_between_nodes(events, clocks);
-    (between_nodes.filter(|duration| duration.min > local)).unwrap_or(local.into())
+    let local = (nodes.map(|events| measure_least(events.iter().map(get_bounds))))
+        .fold(stated, Micros::max);
+    let streams = events
+        .chunk_by(|left, right| (left.0.node, left.0.stream) == (right.0.node, right.0.stream));
+    let max = (streams.map(|events| measure_most(events.iter().map(get_bounds))))
+        .fold(local, Micros::max);
+
+    let has_several_nodes = events[0].0.node != events[events.len() - 1].0.node;
+    let is_beyond_bound =
+        has_several_nodes && clocks.is_beyond_bound(events.iter().map(|it| &it.0));
+    let get_times = |event: &(TraceEvent, Micros)| {
+        let period = is_beyond_bound
+            .then(|| clocks.get_offset(&event.0))
+            .flatten();
+        let (offset, (start, end)) = (
+            period.map_or(0, |it| it.get_least_offset()),
+            get_bounds(event),
+        );
+        (start.saturating_sub(offset), end.saturating_sub(offset))
+    };
+    // An access line in whole seconds states the duration of the other files' events.
+    let is_access_line = |(event, stated): &(TraceEvent, Micros)| {
+        event.resolution.is_whole_second() && *stated != NO_STATED_DURATION
+    };
+    let others = events.iter().filter(|event| !is_access_line(event));
+    let max = (max.max(measure_most(others.map(get_times))))
+        .max(measure_least(events.iter().map(get_times)));
+    if !has_several_nodes {
+        return TraceDuration { min: local, max };
+    }
+    let measured = events.iter().filter_map(|event| {
+        let (period, (start, end)) = (clocks.get_offset(&event.0)?, get_bounds(event));
+        Some((
+            start.saturating_sub(period.high),
+            end.saturating_sub(period.low),
+        ))
+    });
+    let between_nodes =
+        measure_between_nodes(events, clocks).filter(|duration| duration.min > local);
+    let proven = between_nodes.unwrap_or(local.into());
+    TraceDuration {
+        min: proven.min,
+        max: proven.max.max(max).max(measure_least(measured)),
+    }
+}
+
+/// The first and the last microsecond that the event's timestamp can stand for.
+fn get_bounds((event, _): &(TraceEvent, Micros)) -> (Micros, Micros) {
+    (event.get_start(), event.get_end())
+}
+
+/// The least time from the first to the last of the events with the bounds `times`.
+fn measure_least(times: impl Iterator<Item = (Micros, Micros)>) -> Micros {
+    let inner = times.reduce(|left, right| (left.0.max(right.0), left.1.min(right.1)));
+    inner.map_or(0, |(last_start, first_end)| {
+        last_start.saturating_sub(first_end)
+    })
+}
+
+/// The greatest such time.
+fn measure_most(mut times: impl Iterator<Item = (Micros, Micros)>) -> Micros {
+    let unite = |left: (Micros, Micros), right: (Micros, Micros)| {
+        (left.0.min(right.0), left.1.max(right.1))
+    };
+    let first_two = times.next().zip(times.next());
+    let outer = first_two.map(|(first, second)| times.fold(unite(first, second), unite));
+    outer.map_or(0, |(start, end)| end.saturating_sub(start))
 }
 
 fn measure_between_nodes(
@@ -42,38 +117,16 @@ fn measure_between_nodes(
 ) -> Option<TraceDuration> {
     let events = events.iter().map(|(event, _)| event);
     let first = events.clone().min_by_key(|event| event.get_end())?;
-    let last =
-        (events.clone().max_by_key(|event| event.time)).filter(|last| last.node != first.node)?;
+    let last = (events.clone().max_by_key(|event| event.get_start()))
+        .filter(|last| last.node != first.node)?;
     let (min, max) = clocks.bound_elapsed_time(first, last);
-    let start = events.clone().map(|event| event.time).min()?;
+    let start = events.clone().map(TraceEvent::get_start).min()?;
     let end = events.map(TraceEvent::get_end).max()?;
     let logged_max = end.saturating_sub(start).saturating_add(clocks.skew);
     Some(TraceDuration {
         min,
         max: max.max(logged_max),
     })
-}
-
-/// A timestamp in whole seconds may stand for the end of its second, so it does not lengthen the time to a
-/// precise one by the fraction that it lacks.
-fn measure_extent(events: &[(TraceEvent, Micros)]) -> Micros {
-    let find_range = |is_coarse: bool| {
-        let events = events.iter().map(|(event, _)| event);
-        let events = events.filter(|event| event.resolution.is_whole_second() == is_coarse);
-        let first = events.clone().min_by_key(|event| event.time)?;
-        Some((first, events.map(|event| event.time).max()?))
-    };
-    let ranges = [find_range(false), find_range(true)];
-    let own_extents =
-        (ranges.iter().flatten()).map(|(first, last_time)| last_time.saturating_sub(first.time));
-    let mixed_extent = ranges[0].zip(ranges[1]).map(|(precise, coarse)| {
-        let coarse_end = coarse
-            .0
-            .time
-            .saturating_add(Resolution::Second.as_micros() - 1);
-        (precise.1.saturating_sub(coarse_end)).max(coarse.1.saturating_sub(precise.0.time))
-    });
-    own_extents.chain(mixed_extent).fold(0, Micros::max)
 }
 
 /// The value of the latest event that has one and matches one of `steps`, or else of the first that has one. Events

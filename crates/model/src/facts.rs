@@ -102,9 +102,11 @@ impl FactSpec {
         is_of_request: bool,
     ) -> Option<Vec<u8>> {
         let is_error = self.needs_errors && event.level >= Some(Level::Error);
-        let get_duration = || match find_duration_readings(event) {
-            Some([shorter, _]) => shorter,
-            None => find_logged_duration(event).map_or(0, |duration| duration.length),
+        let get_duration = || {
+            encode_stated_duration(match find_duration_readings(event) {
+                Some([shorter, _]) => Some(shorter).filter(|length| *length > 0),
+                None => find_logged_duration(event).map(|duration| duration.length),
+            })
         };
         let facts = EventFacts {
             value: value.filter(|_| is_error || !self.needs_errors),
@@ -138,6 +140,17 @@ impl FactSpec {
     }
 }
 
+/// The [`EventFacts::duration`] of an event that states none.
+pub const NO_STATED_DURATION: Micros = 0;
+
+/// A stated `length` of 0 is -1. Release 0.4.0 sends 0 for it, and reads both as no time.
+pub fn encode_stated_duration(length: Option<Micros>) -> Micros {
+    length.map_or(
+        NO_STATED_DURATION,
+        |length| if length == 0 { -1 } else { length },
+    )
+}
+
 /// What a tuple says of its event besides its time and steps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EventFacts<'a> {
@@ -145,7 +158,7 @@ pub struct EventFacts<'a> {
     pub value: Option<&'a [u8]>,
     /// Set if the event is an error.
     pub error: Option<ErrorSpans>,
-    /// The duration that the event states, or 0. `None` if the event does not count for its trace's duration.
+    /// By [`encode_stated_duration`]. `None` if the event does not count for its trace's duration.
     pub duration: Option<Micros>,
 }
 

@@ -18,8 +18,10 @@ mod nesting;
 mod outline;
 mod proxies;
 mod recovery;
+mod span_durations;
 mod spans;
 mod undecided;
+mod unnamed_lines;
 
 pub use ambiguous_duration::find_duration_readings;
 pub use clocks::NodeClock;
@@ -30,6 +32,7 @@ pub use named_spans::{list_named_spans, list_traceparents};
 pub use outline::{Findings, GetClock, Outline, OutlineSpan, TraceSpans};
 pub use proxies::is_proxy;
 pub use recovery::shows_progress;
+pub use span_durations::SpanDuration;
 pub use undecided::{Doubt, UndecidedLines};
 
 use crate::record::{Line, Placement, Span};

@@ -6,6 +6,7 @@ use foldhash::HashMap;
 use insitu_join::{
     Match, TraceEvent, UNPAIRED_REASON, Winner, find_match_with_spans, measure_duration,
 };
+use insitu_model::facts::encode_stated_duration;
 use insitu_model::record::{Certainty, ContentFields, Line, Trace};
 use insitu_model::request::{Operation, Request};
 use insitu_model::shares::split_into_shares;
@@ -178,7 +179,8 @@ impl TimelineBuilder {
         let Some(sample) = &self.page.sample else {
             let get_duration = |(event, line): (&TraceEvent, &Line)| {
                 let is_counted = line.ids.as_ref().is_none_or(|ids| !ids.is_from_link_field);
-                is_counted.then(|| (*event, line.duration.map_or(0, |duration| duration.length)))
+                let stated = line.duration.map(|duration| duration.length);
+                is_counted.then(|| (*event, encode_stated_duration(stated)))
             };
             let timed_events =
                 (events.iter().zip(lines)).filter(|_| self.statement.facts.needs_durations);

@@ -111,11 +111,13 @@ fn missing_callee_with_a_shared_span_id_makes_no_certain_parent() {
             )
         };
         let events = [
-            (0, 0, "ok", 1, None),
-            (1, 10, "retry", 1, None),
+            // The parent of span 1 proves that node 0 is the caller.
+            (0, 0, "ok", 3, None),
+            (0, 1, "ok", 1, Some(3)),
+            (1, 10, "retry", 1, Some(3)),
             (2, 20, "error", 2, Some(1)),
-            (1, 30, "retry", 1, None),
-            (0, 40, "ok", 1, None),
+            (1, 30, "retry", 1, Some(3)),
+            (0, 40, "ok", 1, Some(3)),
         ];
         let fleet = build_fleet(0, 3, events.map(create_event).into(), Limits::default());
         let fleet = fleet.start_agents().await;

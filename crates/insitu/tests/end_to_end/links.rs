@@ -313,7 +313,7 @@ fn an_unpaired_request_id_is_only_possible_while_a_node_is_missing() {
 #[test]
 fn link_fields_follow_a_chain_from_the_key_outwards() {
     let fleet = Fleet::start(&[
-        ("app", 0, "INFO enqueued T task_id=7"),
+        ("app", 0, "INFO enqueued T task_id=7 took=5ms"),
         ("worker", 1, "INFO submitted task_id=7 queue_id=9"),
         ("mail", 3, "WARN deferred queue_id=9"),
         ("mail", 5, "WARN deferred queue_id=7"),
@@ -834,7 +834,10 @@ fn a_constant_of_traces_that_cannot_match_is_not_flagged() {
     let format_line = |index| format!("INFO polled trace_id={index:08x}{} R", &T[8..]);
     let lines = Vec::from_iter((1..=150).map(format_line));
     let mut events = Vec::from_iter(lines.iter().map(|line| ("api", 0, &line[..])));
-    events.extend([("proxy", 0, "INFO served R"), ("api", 0, "INFO checkout U")]);
+    events.extend([
+        ("proxy", 0, "INFO served R"),
+        ("api", 0, "INFO checkout took=5ms U"),
+    ]);
     let fleet = Fleet::start(&events);
     for plan in PLANS {
         for pattern in ["{checkout} and duration<1s", "{checkout} and not {served}"] {
@@ -1021,7 +1024,7 @@ fn duration_of_an_unpaired_request_id_is_possible_while_its_pair_may_be_missing(
     let served = format!("INFO served request_id={T}");
     let pair = format!("INFO retried U request_id={T}");
     let mut fleet = Fleet::start(&[
-        ("api", 0, "INFO started T"),
+        ("api", 0, "INFO started T took=5ms"),
         ("api", 1, &served),
         ("api", 0, "INFO started U"),
         ("api", 1, "INFO finished U"),

@@ -248,11 +248,11 @@ fn a_payload_states_no_duration_of_its_trace() {
         &[
             (
                 &["traces", "{not query} and duration>5s", "--since=all"],
-                r#""total":0"#,
+                r#""total":2,"certain":0"#,
             ),
             (
                 &["traces", "{query} and duration>5s", "--since=all"],
-                r#""total":1"#,
+                r#""total":1,"certain":1"#,
             ),
         ],
     );

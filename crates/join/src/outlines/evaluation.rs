@@ -10,7 +10,7 @@ use crate::{
     measure_duration,
 };
 use foldhash::HashMap;
-use insitu_model::facts::EventFacts;
+use insitu_model::facts::{EventFacts, encode_stated_duration};
 use insitu_model::graph::{EdgeCounts, Edges};
 use insitu_model::store::Work;
 use insitu_model::timeline::{Doubt, GetClock, Outline, TraceSpans};
@@ -241,8 +241,8 @@ impl PageEvaluator<'_> {
             let texts = trace.texts.iter().enumerate();
             let counted = texts.filter(|(_, text)| text.flags & IS_FROM_LINK_FIELD == 0);
             let timed_events = counted.map(|(index, text)| {
-                let stated = trace.events[index].duration.map_or(0, |it| it.length);
-                let stated = text.details.other_duration.unwrap_or(stated);
+                let stated = trace.events[index].duration.map(|it| it.length);
+                let stated = encode_stated_duration(text.details.other_duration.or(stated));
                 (trace.step_events[index], stated)
             });
             duration = measure_duration(&mut Vec::from_iter(timed_events), context.clocks);

@@ -4,7 +4,7 @@ use crate::{SKEW, create_context};
 use insitu_join::{BatchWriter, Clocks, JoinRequest, JoinResult, MatchContext, join_batches};
 use insitu_model::aggregate::{AggregateSpec, GroupBy};
 use insitu_model::coverage::Coverage;
-use insitu_model::facts::{ErrorSpans, EventFacts};
+use insitu_model::facts::{ErrorSpans, EventFacts, encode_stated_duration};
 use insitu_model::links::TupleOrigin;
 use insitu_model::store::{Tuple, TupleRun, Work};
 use insitu_query::pattern::StepMask;
@@ -133,7 +133,7 @@ fn a_duration_is_that_of_one_clock_unless_skew_cannot_explain_the_rest() {
         };
         assert_eq!(count_matches(&question, events).0, expected, "{pattern}");
     };
-    let events = [(0, 0), (0, 1_000), (1, 1_000), (1, 1_400)]
+    let events = [(0, 0), (0, 1_000), (1, 600), (1, 1_000)]
         .map(|(node, time)| create_timed_event(node, time, Some(0)));
     check(&events, "{a} and duration>=1s", 1);
     check(&events, "{a} and duration>1s", 0);
@@ -141,6 +141,36 @@ fn a_duration_is_that_of_one_clock_unless_skew_cannot_explain_the_rest() {
     check(&events, "{a} and duration<1s", 0);
     check(&events, "{a} and not duration < 1s", 1);
     check(&events, "{a} and duration>999ms and duration<1001ms", 1);
+
+    let question = |pattern| Question {
+        pattern,
+        ..Question::default()
+    };
+    let overhanging = [(0, 0), (0, 1_000), (1, 1_000), (1, 1_400)]
+        .map(|(node, time)| create_timed_event(node, time, Some(0)));
+    let single = [create_timed_event(0, 0, Some(0))];
+    let instant = [create_timed_event(
+        0,
+        0,
+        Some(encode_stated_duration(Some(0))),
+    )];
+    for (events, pattern, expected_counts) in [
+        (&overhanging[..], "{a} and duration>=1s", (1, 1)),
+        (&overhanging, "{a} and duration>1s", (1, 0)),
+        (&overhanging, "{a} and duration<=1s", (1, 0)),
+        (&overhanging, "{a} and duration<1s", (0, 0)),
+        (&overhanging, "{a} and duration<=1400ms", (1, 1)),
+        (&single, "{a} and duration>1s", (1, 0)),
+        (&single, "{a} and duration<1s", (1, 0)),
+        (&instant, "{a} and duration>0s", (0, 0)),
+        (&instant, "{a} and duration<1s", (1, 1)),
+    ] {
+        assert_eq!(
+            count_matches(&question(pattern), events),
+            expected_counts,
+            "{pattern}"
+        );
+    }
 
     let queued = [(0, 0), (0, 1_000), (1, 5_000), (1, 5_400)]
         .map(|(node, time)| create_timed_event(node, time, Some(0)));
@@ -167,17 +197,19 @@ fn a_duration_is_that_of_one_clock_unless_skew_cannot_explain_the_rest() {
     check(&stated, "{a} and duration>=2s", 1);
 
     let from_link_field = [
-        create_timed_event(0, 0, Some(0)),
+        create_timed_event(0, 0, Some(1)),
         create_timed_event(0, 9_000, None),
     ];
-    check(&from_link_field, "{a} and duration>0s", 0);
+    check(&from_link_field, "{a} and duration>1ms", 0);
 
     let mut whole_second = [
         create_timed_event(0, 0, Some(0)),
         create_timed_event(0, 900, Some(0)),
     ];
     whole_second[0].resolution = Resolution::Second;
-    check(&whole_second, "{a} and duration>0s", 0);
+    let counts = count_matches(&question("{a} and duration>0s"), &whole_second);
+    assert_eq!(counts, (1, 0));
+    check(&whole_second, "{a} and duration>1s", 0);
 }
 
 #[test]

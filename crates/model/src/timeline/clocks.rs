@@ -18,6 +18,8 @@ pub struct NodeClock {
     pub error: Micros,
     /// Bounds on the node's clock minus the reference clock, if they were measured at that time.
     measured: Option<(Micros, Micros)>,
+    /// The configured bound on the difference between two nodes' clocks.
+    pub(super) skew: Micros,
 }
 
 /// Bounds on when something happened. Unlike a [`Schedule`], they rest on no estimate.
@@ -61,13 +63,15 @@ impl EventTime {
 
 impl NodeClock {
     /// `measured` holds the bounds on the node's clock minus the reference clock. Unless the measurement
-    /// `is_covering` the events' time, it is only an estimate, and `skew` bounds the error.
+    /// `is_covering` the events' time, `skew` bounds the error, and only an offset within it is an estimate.
     pub fn new(measured: Option<(Micros, Micros)>, is_covering: bool, skew: Micros) -> NodeClock {
+        let measured = measured.filter(|(low, high)| is_covering || *low <= skew && -skew <= *high);
         let Some((low, high)) = measured else {
             return NodeClock {
                 offset: 0,
                 error: skew,
                 measured: None,
+                skew,
             };
         };
         // Zero where possible, and else whole milliseconds, keeps a ping's jitter out of the output.
@@ -87,6 +91,7 @@ impl NodeClock {
             offset,
             error,
             measured: measured.filter(|_| is_covering),
+            skew,
         }
     }
 
@@ -222,7 +227,7 @@ impl Schedule {
 }
 
 /// Fixes one node after another in the order of `constraints`, each at the shift nearest to 0 that the fixed nodes
-/// allow. Then it delays nodes until no child starts before its parent, since starts matter more than ends.
+/// allow, within its tolerance. Then it delays nodes until no child starts before its parent, since starts matter more than ends.
 fn solve_constraints(constraints: &[Constraint], node_count: usize) -> Vec<Micros> {
     let mut node_constraints = vec![Vec::new(); node_count];
     for constraint in constraints {
@@ -248,7 +253,9 @@ fn solve_constraints(constraints: &[Constraint], node_count: usize) -> Vec<Micro
                 high = high.min(child_shift - constraint.least);
             }
         }
-        shifts[node] = Some(high.min(0).max(low));
+        let tolerances = node_constraints[node].iter().map(|it| it.tolerance);
+        let max_shift = tolerances.max().unwrap_or(0);
+        shifts[node] = Some(high.min(0).max(low).min(max_shift).max(-max_shift));
     }
     let mut shifts = Vec::from_iter(shifts.into_iter().map(Option::unwrap_or_default));
     for _ in 0..MAX_FITTING_PASSES {

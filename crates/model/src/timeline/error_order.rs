@@ -16,7 +16,7 @@ pub(super) struct ErrorOrder<'a> {
     timeline: Timeline<'a>,
     /// By line: when it was written. For one that is dated at the start of what it reports, the end of that.
     times: HashMap<usize, EventTime>,
-    /// By span: a span that is proven to be its ancestor.
+    /// By span: a span that is proven to be its ancestor, or that has its ID.
     ancestors: Vec<Option<usize>>,
     /// All spans, each before its entry in `ancestors`.
     bottom_up: Vec<usize>,
@@ -26,7 +26,7 @@ impl<'a> ErrorOrder<'a> {
     pub fn new(timeline: Timeline<'a>, errors: &[usize]) -> ErrorOrder<'a> {
         let spans = &timeline.tree.spans;
         let get_end = |index: &usize| (*index, timeline.bound_range(*index).1);
-        let mut ancestors = Vec::from_iter(spans.iter().map(TreeSpan::get_logged_parent));
+        let mut ancestors = Vec::from_iter(spans.iter().map(TreeSpan::get_proven_ancestor));
         let mut bottom_up = timeline.tree.list_top_down();
         bottom_up.reverse();
         if let Some((root, callees)) = find_root_calls(timeline) {
@@ -100,16 +100,26 @@ impl<'a> ErrorOrder<'a> {
             };
             left.into_iter().chain(right).min_by_key(get_start)
         };
-        let mut own_errors = vec![None; self.ancestors.len()];
+        let tree = self.timeline.tree;
+        let get_id_group = |span: usize| tree.logged.line_spans[tree.spans[span].first_line];
+        let mut subtree_errors = vec![None; self.ancestors.len()];
         for error in errors {
-            let own_error = &mut own_errors[self.timeline.tree.line_spans[*error]];
+            let own_error = &mut subtree_errors[tree.line_spans[*error]];
             *own_error = choose_earlier(*own_error, Some(*error));
         }
         let mut callee_errors = vec![None; self.ancestors.len()];
         for &span in &self.bottom_up {
             if let Some(ancestor) = self.ancestors[span] {
-                let error = choose_earlier(own_errors[span], callee_errors[span]);
+                let may_be_caller =
+                    tree.spans[span].is_inferred() && get_id_group(span) == get_id_group(ancestor);
+                let error = if may_be_caller {
+                    callee_errors[span]
+                } else {
+                    subtree_errors[span]
+                };
                 callee_errors[ancestor] = choose_earlier(callee_errors[ancestor], error);
+                subtree_errors[ancestor] =
+                    choose_earlier(subtree_errors[ancestor], subtree_errors[span]);
             }
         }
         callee_errors
@@ -137,17 +147,18 @@ impl<'a> ErrorOrder<'a> {
     /// Whether `error` is a proxy's, for a request that encloses another of `errors`.
     fn reports_proxied_error(&self, error: usize, errors: &[usize]) -> bool {
         let Timeline { lines, tree, .. } = self.timeline;
-        let is_enclosed = |length: Micros, other: usize| {
+        let is_enclosed = |length: Option<Micros>, other: usize| {
             let (start, end) = tree.spans[tree.line_spans[other]].extent;
             // Durations are often rounded to milliseconds.
             let is_shorter = match lines[other].is_from_proxy {
-                true => end - start + MILLISECOND < length,
-                false => end - start <= length + MILLISECOND,
+                true => (length.zip(lines[other].duration))
+                    .is_some_and(|(length, other)| other.length + MILLISECOND < length),
+                false => length.is_none_or(|length| end - start <= length + MILLISECOND),
             };
             is_shorter && !self.is_before(error, other)
         };
-        let duration = (lines[error].duration).filter(|_| lines[error].is_from_proxy);
-        duration.is_some_and(|it| errors.iter().any(|other| is_enclosed(it.length, *other)))
+        let length = lines[error].duration.map(|duration| duration.length);
+        lines[error].is_from_proxy && errors.iter().any(|other| is_enclosed(length, *other))
     }
 }
 
@@ -168,7 +179,7 @@ fn find_root_calls(timeline: Timeline<'_>) -> Option<(usize, Vec<usize>)> {
     let Timeline { lines, tree, .. } = timeline;
     let spans = &tree.spans;
     let get_line = |span: usize| &lines[spans[span].first_line];
-    let is_top = |span: &usize| spans[*span].get_logged_parent().is_none();
+    let is_top = |span: &usize| spans[*span].get_proven_ancestor().is_none();
     let tops = Vec::from_iter((0..spans.len()).filter(is_top));
     let names_parent = |span: usize| spans[span].parent_id_line.is_some();
     let find_only = |test: &dyn Fn(usize) -> bool| {

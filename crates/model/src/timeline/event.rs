@@ -1,5 +1,6 @@
 //! What places an event in its timeline, without its text.
 
+use super::proxies::is_proxy_service;
 use super::{LoggedDuration, RecoveryEvidence, is_proxy};
 use crate::record::{Line, LineIds, trim_span_id};
 use insitu_query::{Level, Micros, Resolution};
@@ -30,7 +31,8 @@ pub struct OutlineEvent {
     pub is_error: bool,
     /// It is in the trace only by its request ID.
     pub is_linked: bool,
-    /// It is linked or an error, has no span ID, and states a proxy's duration.
+    /// It is linked or an error, has no span ID, and states a proxy's duration. Or it is a linked error without a
+    /// span ID or a duration, in a service with a proxy's name.
     pub is_from_proxy: bool,
     /// Its span ID is the low half of its trace ID, as that of a root span is with Jaeger's clients and B3.
     pub is_root: bool,
@@ -87,7 +89,10 @@ impl OutlineEvent {
             is_linked,
             is_from_proxy: (is_linked || is_error)
                 && strings.span_id.is_none()
-                && (line.duration).is_some_and(|it| is_proxy(it, line.content.get_service())),
+                && match line.duration {
+                    Some(duration) => is_proxy(duration, line.content.get_service()),
+                    None => is_linked && is_error && is_proxy_service(line.content.get_service()),
+                },
             is_root: has_root_span_id(line),
         }
     }

@@ -26,8 +26,10 @@ const STEMS: [&str; 11] = [
 ];
 
 /// Exact names whose unit their logger fixes, with the microseconds per unit.
-const NAMES_WITH_UNIT: [(&str, f64); 5] = [
-    ("rt", 1e6),              // nginx
+const NAMES_WITH_UNIT: [(&str, f64); 7] = [
+    ("rt", 1e6),         // nginx
+    ("rt_seconds", 1e6), // nginx's `rt`, named with its unit
+    ("rt_ms", 1e3),
     ("request_time", 1e6),    // nginx
     ("responseTime", 1e3),    // pino-http, Fastify
     ("event.duration", 1e-3), // Elastic Common Schema

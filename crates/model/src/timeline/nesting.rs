@@ -2,7 +2,7 @@
 
 use super::OutlineEvent;
 use super::clocks::Schedule;
-use super::spans::{SpanTree, TreeSpan};
+use super::spans::{ParentProof, SpanTree, TreeSpan};
 use insitu_query::Micros;
 use std::cmp::Reverse;
 
@@ -67,7 +67,7 @@ fn nest_in_containing_spans(
         let span = &mut tree.spans[index];
         if span.parent.is_none() {
             span.parent = parent;
-            span.is_inferred = span.parent.is_some();
+            span.proof = ParentProof::Inferred;
         }
         if start < end {
             let slack = if span.is_coarse() {
@@ -108,7 +108,7 @@ fn nest_in_request_span(
             && distance <= schedule.get_tolerance(span.node, request_node)
         {
             span.parent = Some(request);
-            span.is_inferred = true;
+            span.proof = ParentProof::Inferred;
             is_changed = true;
         }
     }

@@ -4,6 +4,7 @@ use super::clocks::Schedule;
 use super::first_error::list_first_error_lines;
 use super::named_spans::list_undecided_lines;
 use super::recovery::Timeline;
+use super::span_durations::{SpanDuration, bound_durations};
 use super::spans::SpanTree;
 use super::{EventTexts, NodeClock, OutlineEvent, merge, nesting, permute};
 use crate::store::get_log_id;
@@ -38,17 +39,18 @@ pub struct OutlineSpan {
     pub subtree_end: u32,
     /// Its highest ancestor by logged parent IDs, or itself.
     pub logged_root: u32,
+    /// The same, also through two spans with one ID of which either may be the caller.
+    pub proven_root: u32,
+    /// Equal for the spans with one ID.
+    pub id_group: u32,
     /// See [`OutlineEvent::service`].
     pub service: u64,
     pub has_error: bool,
-    /// The corrected times of its own first and last event, logged durations included.
-    pub extent: (Micros, Micros),
-    /// The length of the interval that its coarsest timestamp stands for.
-    pub resolution: Micros,
     /// See [`crate::record::Span::duration`].
     pub duration: Option<Micros>,
-    /// The part of `duration` by which an inferred descendant starts before the span's own events and logged descendants.
-    pub inferred_lead: Micros,
+    pub bounds: SpanDuration,
+    /// An inferred descendant starts before the span's own events and logged descendants.
+    pub has_inferred_start: bool,
 }
 
 impl TraceSpans {
@@ -147,27 +149,31 @@ impl<'a> Outline<'a> {
         let (tree, extents) = (&self.tree, &self.schedule.extents);
         let top_down = tree.list_top_down();
         let starts = tree.list_starts(top_down.iter().copied(), &self.schedule);
-        let logged_children = top_down.iter().filter(|it| !tree.spans[**it].is_inferred);
+        let logged_children = top_down.iter().filter(|it| !tree.spans[**it].is_inferred());
         let logged_starts = tree.list_starts(logged_children.copied(), &self.schedule);
+        let bounds = bound_durations(&self.events, tree, &top_down, self.get_clock);
         let mut listed_indexes = vec![0; top_down.len()];
         let mut spans: Vec<OutlineSpan> = Vec::with_capacity(top_down.len());
         for (index, listed_index) in top_down.into_iter().zip(0..) {
             let span = &tree.spans[index];
             let parent = span.parent.map(|parent| listed_indexes[parent]);
-            let logged_parent = parent.filter(|_| !span.is_inferred);
+            let logged_parent = parent.filter(|_| !span.is_inferred());
             listed_indexes[index] = listed_index;
             spans.push(OutlineSpan {
                 parent,
-                is_inferred: span.is_inferred,
+                is_inferred: span.is_inferred(),
+                proven_root: (span.get_proven_ancestor()).map_or(listed_index, |it| {
+                    spans[listed_indexes[it] as usize].proven_root
+                }),
+                id_group: tree.logged.line_spans[span.first_line] as u32,
                 subtree_end: listed_index + 1,
                 logged_root: logged_parent
                     .map_or(listed_index, |it| spans[it as usize].logged_root),
                 service: self.events[span.first_line].service,
                 has_error: false,
-                extent: extents[index],
-                resolution: span.resolution.as_micros(),
                 duration: (span.has_duration).then(|| extents[index].1 - starts[index]),
-                inferred_lead: logged_starts[index] - starts[index],
+                bounds: bounds[index],
+                has_inferred_start: starts[index] < logged_starts[index],
             });
         }
         for index in (0..spans.len()).rev() {

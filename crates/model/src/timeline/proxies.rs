@@ -44,7 +44,7 @@ pub fn is_proxy(duration: LoggedDuration, service: &str) -> bool {
     duration.is_from_proxy || is_proxy_service(service)
 }
 
-fn is_proxy_service(name: &str) -> bool {
+pub(super) fn is_proxy_service(name: &str) -> bool {
     let words = name.split(|character: char| !character.is_alphabetic());
     let is_among =
         |word: &str, known: &[&str]| known.iter().any(|known| word.eq_ignore_ascii_case(known));

@@ -224,7 +224,7 @@ fn find_continuation(
             let caller = caller.map(|position| path.spans[position]);
             let is_new_call = (caller.and_then(|caller| attempt.resumption_times.get(&caller)))
                 .is_some_and(|time| *time <= path.get_call_start(span, schedule));
-            let is_logged_call = caller.is_some() && !tree.spans[span].is_inferred;
+            let is_logged_call = caller.is_some() && !tree.spans[span].is_inferred();
             let has_recovered =
                 attempt.has_succeeded && (attempt.has_later_progress || is_logged_call);
             let is_within_failed_caller = failed_caller

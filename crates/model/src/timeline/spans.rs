@@ -1,6 +1,7 @@
 //! The tree of a trace's spans.
 
 use super::clocks::Schedule;
+use super::unnamed_lines::{guess_calls, list_services_with_guessed_lines};
 use super::{OutlineEvent, SpanKey};
 use crate::record::{Line, Span};
 use foldhash::{HashMap, HashMapExt};
@@ -21,7 +22,9 @@ pub(super) struct TreeSpan {
     /// An index into [`SpanTree::node_lines`].
     pub node: usize,
     pub parent: Option<usize>,
-    pub is_inferred: bool,
+    pub proof: ParentProof,
+    /// Its service has several calls, and lines that name none. Any of those may belong to it.
+    pub has_guessed_lines: bool,
     pub has_id: bool,
     /// It has no ID, and a line that states a duration is in the trace only by its request ID.
     pub is_request_handler: bool,
@@ -38,9 +41,28 @@ pub(super) struct TreeSpan {
     pub first_line: usize,
 }
 
+/// What the logs prove of a span's parent, from the most to the least.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum ParentProof {
+    /// They name it, or the span has none.
+    Logged,
+    /// Two spans have one ID, and either may be the caller. That changes no ancestor with another ID.
+    SharedId,
+    Inferred,
+}
+
 impl TreeSpan {
+    pub fn is_inferred(&self) -> bool {
+        self.parent.is_some() && self.proof != ParentProof::Logged
+    }
+
+    /// The parent, if it and its ancestors are proven ancestors of this span, apart from one with this span's ID.
+    pub fn get_proven_ancestor(&self) -> Option<usize> {
+        self.parent.filter(|_| self.proof != ParentProof::Inferred)
+    }
+
     pub fn get_logged_parent(&self) -> Option<usize> {
-        self.parent.filter(|_| !self.is_inferred)
+        self.parent.filter(|_| self.proof == ParentProof::Logged)
     }
 
     pub fn is_coarse(&self) -> bool {
@@ -71,23 +93,21 @@ impl SpanTree {
             node_lines: Vec::new(),
         };
         let mut indexes = HashMap::default();
-        // By the parent and the service, for the spans without an ID.
-        let mut call_indexes = HashMap::default();
         for chunk in lines.chunk_by(|left, right| left.node == right.node) {
-            let start = tree.line_spans.len();
+            let (start, first_span) = (tree.line_spans.len(), tree.spans.len());
+            let calls = guess_calls(chunk);
             indexes.clear();
-            call_indexes.clear();
-            for line in chunk {
-                let key = (line.span, line.service);
-                let span = indexes.entry(key).or_insert(tree.spans.len());
-                // A line that names neither a span nor a parent continues the latest call.
-                if let (None, Some(parent)) = (line.span, line.parent) {
-                    let has_parent =
-                        (tree.spans.get(*span)).is_some_and(|span| span.parent_id_line.is_some());
-                    let unused = if has_parent { tree.spans.len() } else { *span };
-                    *span = *call_indexes.entry((parent, line.service)).or_insert(unused);
+            for (index, line) in chunk.iter().enumerate() {
+                let key = (line.span, calls.get(index).copied().flatten(), line.service);
+                let span = *indexes.entry(key).or_insert(tree.spans.len());
+                tree.add_line(line, span);
+            }
+            if !calls.is_empty() {
+                let services = list_services_with_guessed_lines(chunk);
+                for span in &mut tree.spans[first_span..] {
+                    let service = lines[span.first_line].service;
+                    span.has_guessed_lines = !span.has_id && services.contains(&service);
                 }
-                tree.add_line(line, *span);
             }
             tree.node_lines.push(start..tree.line_spans.len());
         }
@@ -102,7 +122,8 @@ impl SpanTree {
             self.spans.push(TreeSpan {
                 node: self.node_lines.len(),
                 parent: None,
-                is_inferred: false,
+                proof: ParentProof::Logged,
+                has_guessed_lines: false,
                 has_id: line.span.is_some(),
                 is_request_handler: false,
                 is_proxy: false,
@@ -130,7 +151,8 @@ impl SpanTree {
     }
 
     /// Sets the logged parents. With B3, a caller and its callee log one span ID. Then the callee's span is a child
-    /// of the caller's, and the parent of the calls that name this ID.
+    /// of the caller's, and the parent of the calls that name this ID. The caller is proven only if its own
+    /// service logs that ID's parent. Otherwise it is taken to be the longer span.
     fn link_parents(&mut self, lines: &[OutlineEvent]) {
         let mut ids: HashMap<SpanKey, usize> = HashMap::with_capacity(self.spans.len());
         let mut groups: Vec<usize> = Vec::with_capacity(self.spans.len());
@@ -180,14 +202,35 @@ impl SpanTree {
                 callees[group] = index;
             }
         }
-        let span_parents = Vec::from_iter(groups.iter().enumerate().map(|(index, group)| {
-            if callers[*group] != index {
-                return Some(callers[*group]);
+        // By group: the number of its spans, and of those whose own service logs their parent.
+        let mut counts = vec![(0, 0); groups.len()];
+        for (index, group) in groups.iter().enumerate() {
+            counts[*group].0 += 1;
+            counts[*group].1 += usize::from(find_local_parent(index).is_some());
+        }
+        let get_proof = |group: usize| match counts[group] {
+            (1, _) | (2, 1) => ParentProof::Logged,
+            (2, _) => ParentProof::SharedId,
+            _ => ParentProof::Inferred,
+        };
+        let links = Vec::from_iter(groups.iter().enumerate().map(|(index, &group)| {
+            if callers[group] != index {
+                return (Some(callers[group]), get_proof(group));
             }
-            find_local_parent(index).or(parents[*group].map(|parent| callees[parent]))
+            if let Some(parent) = find_local_parent(index) {
+                return (Some(parent), ParentProof::Logged);
+            }
+            let parent_proof = parents[group].map_or(ParentProof::Logged, get_proof);
+            (
+                parents[group].map(|it| callees[it]),
+                get_proof(group).max(parent_proof),
+            )
         }));
         for (index, span) in self.spans.iter_mut().enumerate() {
-            span.parent = span_parents[index];
+            (span.parent, span.proof) = links[index];
+            if span.has_guessed_lines {
+                span.proof = ParentProof::Inferred;
+            }
             span.parent_id_line = parent_id_lines[groups[index]];
         }
         self.logged.line_spans = self.line_spans.iter().map(|span| groups[*span]).collect();
@@ -284,7 +327,7 @@ impl SpanTree {
                 depth,
                 start,
                 end,
-                is_inferred: span.is_inferred,
+                is_inferred: span.is_inferred(),
                 offset: starts[index] - trace_start,
                 duration: (span.has_duration).then(|| schedule.extents[index].1 - starts[index]),
                 correction: schedule.get_correction(span.node),

@@ -213,5 +213,8 @@ fn each_call_to_a_service_without_span_ids_follows_its_own_parent() {
         ("y", 20, "", ""),
         ("y", 30, "", "b"),
     ];
-    check_timeline(&events, &[0, 2, 3, 1, 4], "a0 -1 b0 -1");
+    // The line without a parent may belong to either call.
+    check_timeline(&events, &[0, 2, 3, 1, 4], "a0 -1? b0 -1?");
+    let events = [0, 1, 2, 4].map(|index| events[index]);
+    check_timeline(&events, &[0, 2, 1, 3], "a0 -1 b0 -1");
 }

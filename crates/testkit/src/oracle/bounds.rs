@@ -160,13 +160,19 @@ impl Evaluator {
                     operands.required,
                     operands.allowed,
                     *duration,
-                    self.clock_skew,
+                    (
+                        self.clock_skew,
+                        -self
+                            .measured_spread
+                            .filter(|it| *it > self.clock_skew)
+                            .unwrap_or(0),
+                    ),
                 ),
                 max: test_duration(
                     operands.allowed,
                     operands.required,
                     *duration,
-                    self.clock_skew,
+                    (self.clock_skew, self.measured_spread.unwrap_or(0)),
                 ),
             },
             Expression::And(left, right) => combine(evaluate(left), evaluate(right), Ord::min),

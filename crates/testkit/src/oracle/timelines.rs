@@ -315,22 +315,33 @@ impl Case<'_> {
         }
         let errors = events().filter(|(_, (event, _))| event.error.is_some());
         let errors = Vec::from_iter(errors.map(|(index, (event, _))| {
-            // A candidate after another of its file shows that the timestamps contradict the calls.
-            let is_candidate = |(other, marks): &(KnownEvent, Marks)| {
-                marks.possible_first_error && other.occurrence.stream == event.occurrence.stream
-            };
-            let is_contradicted = is_candidate(&timeline.events[index])
-                && timeline.events[..index].iter().any(is_candidate);
-            let is_ordered = event.occurrence.resolution <= SECOND && !is_contradicted;
+            let is_dated = event.occurrence.resolution <= SECOND;
             (
                 event,
-                is_ordered && !recovered.contains(&index) && !recoveries.may_have_evidence(index),
+                is_dated && !recovered.contains(&index) && !recoveries.may_have_evidence(index),
             )
         }));
         let candidates = list_first_errors(&errors, &self.query, &self.timing);
-        for (index, (event, _)) in events().filter(|(_, (_, marks))| marks.possible_first_error) {
+        let marked = Vec::from_iter(events().filter(|(_, (_, marks))| marks.possible_first_error));
+        // A callee's error does not rule out its caller's if it follows another candidate in its file.
+        let has_late_callee = |caller: &KnownEvent| {
+            let span_id = caller.error.as_ref().and_then(|it| it.span_id.as_ref());
+            marked.iter().any(|(index, (callee, _))| {
+                let parent_id = callee
+                    .error
+                    .as_ref()
+                    .and_then(|it| it.parent_span_id.as_ref());
+                let mut earlier = marked.iter().filter(|(other_index, _)| other_index < index);
+                span_id.is_some()
+                    && parent_id == span_id
+                    && earlier
+                        .any(|(_, (other, _))| other.occurrence.stream == callee.occurrence.stream)
+            })
+        };
+        for &(index, (event, _)) in &marked {
             require!(
                 recovered.contains(&index)
+                    || has_late_callee(event)
                     || event.occurrence.resolution > SECOND
                     || (candidates.iter()).any(|it| it.get_position() == event.get_position()),
                 Coverage,

@@ -123,48 +123,67 @@ impl Pattern {
     }
 }
 
-/// Whether the trace of `events` takes at least `bound`. The time between two nodes counts if no `clock_skew` makes it
-/// shorter than the duration that `local_events` have on one node.
+/// Whether the trace of `events` takes at least `bound`. It certainly does if it does under any resolution and
+/// `clock_skew`. It may if it does as logged, plus `clock_error` between two nodes. The skew adds to that only if the time
+/// between nodes is certainly longer than any that `local_events` have on one node. One such event has no known duration.
 pub fn test_duration(
     events: &[Occurrence],
     local_events: &[Occurrence],
     bound: Micros,
-    clock_skew: Micros,
+    (clock_skew, clock_error): (Micros, Micros),
 ) -> Option<Certainty> {
-    let counted = || {
-        events
-            .iter()
-            .filter(|event| event.steps & DURATION_BIT != 0)
-    };
-    let pairs = || counted().flat_map(|first| counted().map(move |last| (first, last)));
-    let least = (pairs().filter(|(first, last)| first.node != last.node))
-        .map(|(first, last)| last.time - (first.time + first.resolution - 1) - clock_skew)
-        .max();
-    if measure_duration(events).max(least.unwrap_or(0)) >= bound {
+    let [events, local_events] = [events, local_events].map(|events| {
+        Vec::from_iter(
+            events
+                .iter()
+                .filter(|event| event.steps & DURATION_BIT != 0),
+        )
+    });
+    let least = measure_least_duration(&events, clock_skew);
+    if least >= bound {
         return Some(Certainty::Certain);
     }
-    let may_reach_bound = |(first, last): (&Occurrence, &Occurrence)| {
-        last.time + last.resolution - 1 - first.time + clock_skew >= bound
+    let is_queued = least > measure_least_duration(&local_events, Micros::MAX / 2);
+    let is_access_line = |event: &Occurrence| event.resolution >= SECOND && event.states_duration;
+    let may_reach_bound = |first: &Occurrence, last: &Occurrence| {
+        let is_in_set = |event: &Occurrence, other: &Occurrence| match is_access_line(event) {
+            true => other.stream == event.stream,
+            false => other.stream == event.stream || !is_access_line(other),
+        };
+        // An event is paired with itself only if it is not alone.
+        let has_full_bounds = match std::ptr::eq(first, last) {
+            true => {
+                events
+                    .iter()
+                    .filter(|other| is_in_set(first, other))
+                    .count()
+                    > 1
+            }
+            false => is_in_set(first, last),
+        };
+        let error = clock_error * Micros::from(first.node != last.node);
+        let most = last.time + last.resolution - 1 - first.time;
+        let logged = match has_full_bounds {
+            true => most,
+            false => last.time - (first.time + first.resolution - 1),
+        };
+        logged + error >= bound || is_queued && most + clock_skew >= bound
     };
-    (least > Some(measure_duration(local_events)) && pairs().any(may_reach_bound))
-        .then_some(Certainty::Possible)
+    let is_unknown =
+        local_events.len() < 2 && !local_events.iter().any(|event| event.states_duration);
+    (is_unknown
+        || (events.iter()).any(|first| events.iter().any(|last| may_reach_bound(first, last))))
+    .then_some(Certainty::Possible)
 }
 
-/// The longest first-to-last extent on one node, or the longest logged duration.
-fn measure_duration(events: &[Occurrence]) -> Micros {
-    let events = Vec::from_iter(
-        events
-            .iter()
-            .filter(|event| event.steps & DURATION_BIT != 0),
-    );
+/// The longest time that certainly lies between two of `events`, or the longest logged duration.
+fn measure_least_duration(events: &[&Occurrence], clock_skew: Micros) -> Micros {
     let mut duration = 0;
-    for first in &events {
+    for first in events {
         duration = duration.max(first.logged_duration);
-        for last in events.iter().filter(|last| last.node == first.node) {
-            // A timestamp in whole seconds may stand for the end of its second.
-            let is_truncated = first.resolution >= SECOND && last.resolution < SECOND;
-            let start = first.time + if is_truncated { SECOND - 1 } else { 0 };
-            duration = duration.max(last.time - start);
+        for last in events {
+            let skew = clock_skew * Micros::from(first.node != last.node);
+            duration = duration.max(last.time - (first.time + first.resolution - 1) - skew);
         }
     }
     duration
@@ -232,7 +251,7 @@ impl Expression {
                     .extend_choice(&mut Vec::new())
                 }),
             Expression::MinDuration(duration) => {
-                test_duration(events, events, *duration, assumptions.clock_skew)
+                test_duration(events, events, *duration, (assumptions.clock_skew, 0))
             }
             Expression::And(left, right) => evaluate(left).min(evaluate(right)),
             Expression::Or(left, right) => evaluate(left).max(evaluate(right)),

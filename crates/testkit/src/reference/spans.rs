@@ -169,9 +169,13 @@ impl SpanBound<'_> {
         let Some((required_start, required_end)) = self.required.find_extent(name) else {
             return verdict.filter(|_| self.is_upper);
         };
+        let slack = (self.allowed.spans[&name].iter())
+            .map(|event| event.resolution - 1)
+            .max()
+            .unwrap_or(0);
         let (min, max) = (
-            required_end - required_start,
-            end - start.min(self.bound_start(name)),
+            (required_end - required_start - slack).max(0),
+            end + slack - start.min(self.bound_start(name)),
         );
         let is_match = match self.is_upper {
             true => min <= *range.end() && max >= *range.start(),

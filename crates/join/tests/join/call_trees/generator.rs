@@ -19,11 +19,42 @@ pub struct TrueSpan {
     pub start: Micros,
     pub end: Micros,
     pub logs_start: bool,
+    /// It logs a line just before its last one.
+    pub logs_after_reply: bool,
     pub states_duration: bool,
+    pub shares_id: bool,
     /// It logs an error, and succeeds in a retry.
     pub recovers: bool,
     /// Its last line is an error.
     pub fails: bool,
+}
+
+impl TrueSpan {
+    fn list_events(&self) -> impl Iterator<Item = (Micros, Level, &'static str)> {
+        let middle = self.start.midpoint(self.end);
+        let events = [
+            (
+                self.logs_start,
+                (self.start, Level::Info, "request received"),
+            ),
+            (self.recovers, (middle, Level::Error, "timeout, retrying")),
+            (
+                self.logs_after_reply,
+                (self.end - 100, Level::Warn, "got a reply"),
+            ),
+            (!self.fails, (self.end, Level::Info, "served")),
+            (self.fails, (self.end, Level::Error, "request failed")),
+        ];
+        (events.into_iter()).filter_map(|(is_logged, event)| is_logged.then_some(event))
+    }
+
+    pub fn get_first_time(&self) -> Micros {
+        self.list_events().next().unwrap().0
+    }
+}
+
+pub fn get_true_span(line: &Line) -> usize {
+    line.key.id.generation as usize
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -33,6 +64,10 @@ pub enum SpanIds {
     /// Without parents, and the root's ID is the trace's.
     WithRoot,
     Absent,
+    /// With parents, but a span that [`TrueSpan::shares_id`] logs the two IDs of its parent, as with B3.
+    Shared,
+    /// With parents, but the leaves are calls of one service on one node, which logs only the parent's ID, and only last.
+    OnlyParentAtEnd,
 }
 
 #[derive(Debug)]
@@ -71,6 +106,7 @@ impl Request {
             SpanIds::WithoutParents,
             SpanIds::WithRoot,
             SpanIds::Absent,
+            SpanIds::Shared,
         ];
         Request {
             spans,
@@ -105,18 +141,11 @@ impl Request {
         }
     }
 
-    /// A line's `stream` is the index of its span, and the name of its node is that node's index.
+    /// The name of a line's node is that node's index.
     pub fn list_lines(&self) -> Vec<Line> {
         let mut lines = Vec::new();
         for (index, span) in self.spans.iter().enumerate() {
-            let middle = span.start.midpoint(span.end);
-            let events = [
-                (span.logs_start, span.start, Level::Info, "request received"),
-                (span.recovers, middle, Level::Error, "timeout, retrying"),
-                (!span.fails, span.end, Level::Info, "served"),
-                (span.fails, span.end, Level::Error, "request failed"),
-            ];
-            for (_, time, level, text) in events.into_iter().filter(|event| event.0) {
+            for (time, level, text) in span.list_events() {
                 let duration = LoggedDuration {
                     length: span.end - span.start,
                     starts_at_event: false,
@@ -132,6 +161,33 @@ impl Request {
         lines
     }
 
+    /// The span whose IDs `span` logs.
+    fn find_id_owner(&self, span: usize) -> usize {
+        let has_own_id = |span: &usize| self.ids != SpanIds::Shared || !self.spans[*span].shares_id;
+        self.list_ancestors(span).find(has_own_id).unwrap()
+    }
+
+    pub fn is_leaf(&self, span: usize) -> bool {
+        self.spans.iter().all(|other| other.parent != Some(span))
+    }
+
+    /// Keeps one leaf of each parent, since two calls that name one parent are one span.
+    pub fn merge_leaves(&mut self) -> Vec<Line> {
+        self.ids = SpanIds::OnlyParentAtEnd;
+        let mut lines = self.list_lines();
+        let get_parent = |line: &Line| self.spans[get_true_span(line)].parent;
+        let find_first_leaf = |parent| {
+            (0..self.spans.len()).find(|it| self.spans[*it].parent == parent && self.is_leaf(*it))
+        };
+        lines.retain(|it| {
+            !self.is_leaf(get_true_span(it))
+                || find_first_leaf(get_parent(it)) == Some(get_true_span(it))
+        });
+        lines.sort_by_key(|line| line.key.time);
+        (lines.iter_mut().zip(0..)).for_each(|(line, position)| line.position = position);
+        lines
+    }
+
     fn format_span_id(&self, span: usize) -> Option<String> {
         match self.ids {
             SpanIds::Absent => None,
@@ -142,29 +198,41 @@ impl Request {
 
     fn create_line(&self, index: usize, (position, time): (u64, Micros), text: &str) -> Line {
         let span = &self.spans[index];
-        let resolution = self.resolutions[span.node];
-        let time = time + self.offsets[span.node];
-        let parent = span.parent.filter(|_| self.ids == SpanIds::WithParents);
-        let parent_id = parent.and_then(|parent| self.format_span_id(parent));
-        let span_id = self.format_span_id(index);
+        let is_merged = self.ids == SpanIds::OnlyParentAtEnd && self.is_leaf(index);
+        let (node, service) = if is_merged {
+            (0, self.spans.len())
+        } else {
+            (span.node, index)
+        };
+        let has_parent_id = match self.ids {
+            SpanIds::WithParents | SpanIds::Shared => true,
+            SpanIds::OnlyParentAtEnd => !is_merged || time == span.end,
+            _ => false,
+        };
+        let resolution = self.resolutions[node];
+        let time = time + self.offsets[node];
+        let owner = self.find_id_owner(index);
+        let parent = self.spans[owner].parent.filter(|_| has_parent_id);
+        let parent_id = parent.and_then(|parent| self.format_span_id(self.find_id_owner(parent)));
+        let span_id = self.format_span_id(owner).filter(|_| !is_merged);
         let content = ContentFields {
             span_id: span_id.as_deref(),
             parent_span_id: parent_id.as_deref(),
             trace_id: Some(TRACE_ID),
-            service: &format!("service-{index}"),
+            service: &format!("service-{service}"),
             path: "",
             text: text.as_bytes(),
         };
         Line {
             key: LineKey {
                 time: time - time % resolution.as_micros(),
-                node: span.node.to_string().into(),
+                node: node.to_string().into(),
                 id: EventId {
                     generation: index as u64,
                     offset: position,
                 },
             },
-            stream: index as u32,
+            stream: service as u32,
             position,
             resolution,
             level: None,
@@ -198,11 +266,15 @@ fn add_span(
         start,
         end,
         logs_start: rng.random_bool(0.7),
+        logs_after_reply: !is_leaf && rng.random_bool(0.3),
+        shares_id: false,
         states_duration: rng.random_bool(0.3),
         recovers: is_leaf && rng.random_bool(0.2),
         fails: false,
     });
     let child_count = if is_leaf { 0 } else { rng.random_range(1..=3) };
+    // A span that passes its ID on makes no other call, which would name that ID too.
+    let passes_id_on = child_count == 1 && rng.random_bool(0.7);
     let is_parallel = rng.random_bool(0.4);
     for child in 0..child_count {
         let (slot, slot_count) = if is_parallel {
@@ -220,5 +292,8 @@ fn add_span(
             Some(index),
             (child_start + before, child_start + length - after),
         );
+    }
+    if passes_id_on {
+        spans[index + 1].shares_id = true;
     }
 }
