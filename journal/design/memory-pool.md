@@ -65,3 +65,29 @@ That needs the size before the compilation. The estimate from the syntax tree is
 It also needs a seventeenth purpose, which I had meant to avoid: a store call waits for decoders, long frames and aggregates while it holds its regexes, and the holders of the other purposes make store calls.
 
 My first version of `--extract` collected all matches of a message, since the library's iterator borrows the program. `(?<c>.)` on a line of 16 MB would have taken 400 MB.
+
+### What it costs
+
+7a553fae against the build with these fixes, which also has other fixes of the same day. Both are development builds, with 8 agents on the same 950 MB of logs, run alternately on a machine with a load average of about 300.
+Each cell has the median and the range of the query's time in ms, from 15 runs of the flagship and 3 to 5 of the others, and then the agents' CPU time for one query. Statuses and exact counts were equal.
+
+| Query | Before | After |
+| --- | --- | --- |
+| The flagship | 25 (16 to 31); 41 | 21 (14 to 31); 45 |
+| `patterns` | 51 (47 to 76); 156 | 54 (36 to 73); 154 |
+| `compare level:error` | 96 (76 to 136); 176 | 81 (75 to 108); 176 |
+| `compare '{level:error}'` | 212 (200 to 230); 502 | 194 (186 to 210); 502 |
+| A search with a regex | 131 (102 to 141); 418 | 120 (96 to 150); 406 |
+| An export of 9,317 lines | 142 (96 to 166); 118 | 134 (94 to 218); 114 |
+| `graph` | 245 (228 to 252); 897 | 243 (200 to 285); 923 |
+
+So a query that does not wait costs the same, within the noise. Large ones pay by taking turns.
+
+### What is still outside the total
+
+24 clients with 17 kinds of queries on 400,000 linked traces took two agents of 7a553fae to 409 and 491 MB. After the fixes above, one agent had 374 MB. heaptrack showed up to 55 MB in the tables
+with which concurrent scans look up the IDs of a page of traces. With those reserved, and with later changes to joins, the largest agent had 230 MB. Each figure is one run, so bugs 1424 and 1685 stay open.
+
+- The state of files: 13 KiB for each, and 1 KiB for each file and query (bugs 1425 and 1495). With 19,990 files, an agent has 340 MB when idle, and 860 MB under 24 queries.
+- An output that is `Bounded` relies on its stage. The winners of joins and the pages of searches are only divided among the queries, and a sender does not reserve the lines of a page of timelines.
+- An aggregate counts as at most three quarters of its purpose's share, so the largest sample of `compare` is larger than its reservation.
