@@ -1,7 +1,7 @@
 //! The range of each node that one pass stands for, and what it has lost since.
 //!
 //! Until the count is frozen, a node that misses a round leaves the pass with everything that it has sent. After that,
-//! it stays counted, and has a `fetch` gap.
+//! it stays counted, and has a `fetch` gap. [`Manifest::keep_lost_nodes`] is the exception.
 
 mod deleted_logs;
 mod resumption;
@@ -40,6 +40,8 @@ pub(super) struct Manifest {
     /// Later than the request's if a limit moved it.
     covered_since: Micros,
     is_count_frozen: bool,
+    /// See [`Manifest::keep_lost_nodes`].
+    keeps_lost_nodes: bool,
     /// See [`Manifest::freeze_certainty`].
     frozen_tuple_gaps: Option<bool>,
     /// See [`Manifest::set_min_frontier`].
@@ -138,6 +140,7 @@ impl Manifest {
             notices: BTreeMap::new(),
             covered_since: request.window.since,
             is_count_frozen: false,
+            keeps_lost_nodes: false,
             frozen_tuple_gaps: None,
             is_narrowed: false,
             has_hidden_lines: is_limited
@@ -324,7 +327,9 @@ impl Manifest {
     /// Takes `node` out of the later rounds.
     pub fn remove_node(&mut self, node: NodeIndex, reason: GapReason) {
         let state = &mut self.nodes[node as usize];
-        if !self.is_count_frozen {
+        if self.keeps_lost_nodes && !self.is_count_frozen {
+            state.loss.get_or_insert((reason, Some(Round::Join)));
+        } else if !self.is_count_frozen {
             *state = NodeState {
                 has_no_tuples: state.has_no_tuples,
                 earlier_gaps: std::mem::take(&mut state.earlier_gaps),
@@ -336,6 +341,11 @@ impl Manifest {
         state
             .loss
             .get_or_insert((reason, has_contributed.then_some(Round::Fetch)));
+    }
+
+    /// From now on, a node that misses a round before the count stays in the work that is finished, and has a `join` gap.
+    pub fn keep_lost_nodes(&mut self) {
+        self.keeps_lost_nodes = true;
     }
 
     /// Adds `node` to the count. `reason` is that of the gap before its frontier, if it has one.

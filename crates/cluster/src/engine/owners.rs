@@ -14,13 +14,19 @@ use futures::stream::FuturesUnordered;
 use insitu_join::JoinResult;
 use insitu_model::coverage::GapReason;
 use insitu_protocol::timeouts::{MAX_POLL_PERIOD, PROBE_PERIOD, ROUND_TIMEOUT};
-use insitu_protocol::{BUNDLE_LEVEL, NodeIndex, Usage, Value, decode};
+use insitu_protocol::{BUNDLE_LEVEL, FeatureLevel, NodeIndex, Usage, Value, decode};
 use std::pin::pin;
+use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 /// After this many rounds whose owners did not reach a sender that the coordinator does reach, it owns all partitions.
 /// If it then fails twice to pull from a sender, that one is lost.
 const MAX_UNREACHED_ROUNDS: u32 = 2;
+
+/// Nodes that fail together cause their restarts within this. See [`Pass::tolerate_repeated_losses`].
+const MAX_RESTART_SPREAD: Duration = Duration::from_millis(500);
+/// From this level on, an owner knows [`Senders::may_skip_lost_nodes`].
+const SKIPPED_SENDER_LEVEL: FeatureLevel = 4;
 
 /// The manifest has changed during a round on owners, so its results do not all stand for the same ranges, or an owner
 /// has not reached all senders.
@@ -58,7 +64,27 @@ impl Pass<'_> {
             targets: self.build_targets(arguments),
             ineligible_nodes: self.calls.tree.list_ineligible_nodes(),
             may_skip_slow_nodes: self.rule != CutRule::Complete,
+            may_skip_lost_nodes: false,
         }
+    }
+
+    /// Call it when a join starts again because it has lost a node.
+    pub fn record_restart(&mut self) {
+        let now = Instant::now();
+        self.restart_times.get_or_insert((now, now)).1 = now;
+    }
+
+    /// Lets a join keep its finished work when it loses a node, if nodes fail more often than it can finish. That work must
+    /// already take no absence for certain. Returns [`Senders::may_skip_lost_nodes`].
+    pub fn tolerate_repeated_losses(&mut self) -> bool {
+        let is_tolerant = (self.restart_times)
+            .is_some_and(|(first, last)| last - first > MAX_RESTART_SPREAD)
+            && self.manifest.has_tuple_gaps()
+            && self.manifest.get_feature_level() >= SKIPPED_SENDER_LEVEL;
+        if is_tolerant {
+            self.manifest.keep_lost_nodes();
+        }
+        is_tolerant
     }
 
     /// Runs each of `operators`, which pull from `senders`, on an owner. The results are in any order, and the first has what
@@ -101,8 +127,13 @@ impl Pass<'_> {
             }
             tokio::select! {
                 biased;
-                Some((output, usage)) = replies.next() => {
+                Some((mut output, usage)) = replies.next() => {
                     self.calls.usage.add_usage(O::ROUND, usage);
+                    if let (true, Ok(output)) = (senders.may_skip_lost_nodes, &mut output) {
+                        for (node, reason) in output.lost.drain(..) {
+                            self.remove_skipped_sender(node, reason);
+                        }
+                    }
                     let mut output = output.map(|output| self.accept_owner_output::<T, O>(output, &mut unreached));
                     let first = results.iter_mut().flatten().find_map(|first| first.result.as_mut());
                     if let (Some(first), Ok(OwnerOutput { result: Some(result), .. })) = (first, &mut output) {
@@ -128,7 +159,7 @@ impl Pass<'_> {
                 senders.targets.len(),
                 senders.targets.iter().map(|target| target.node),
             );
-            for target in &senders.targets {
+            for target in (senders.targets.iter()).filter(|_| !senders.may_skip_lost_nodes) {
                 if !self.is_sender_awaited(target.node) || !self.manifest.is_live(target.node) {
                     self.remove_node(target.node);
                     is_unchanged = false;
@@ -141,7 +172,11 @@ impl Pass<'_> {
             .add_elapsed(O::ROUND, timer.finish(self.session));
         if !unreached.is_empty() {
             self.check_unreached_senders(unreached).await;
-            return Err(ManifestChanged);
+            is_unchanged = false;
+        }
+        let has_lost_sender = (senders.targets.iter()).any(|it| !self.manifest.is_live(it.node));
+        if !is_unchanged && has_lost_sender {
+            self.record_restart();
         }
         match is_unchanged && self.manifest.has_tuple_gaps() == had_gaps {
             true => Ok(Vec::from_iter(
@@ -151,6 +186,18 @@ impl Pass<'_> {
             )),
             false => Err(ManifestChanged),
         }
+    }
+
+    /// `reason` is that of an owner, which cannot tell a paused node from a broken link.
+    fn remove_skipped_sender(&mut self, node: NodeIndex, reason: GapReason) {
+        let nodes = &self.calls.nodes;
+        let is_silent = nodes.get_loss(node).is_none() && nodes.get_health(node) >= Health::Silent;
+        let reason = match reason {
+            GapReason::Unreachable if is_silent => GapReason::Stalled,
+            _ => reason,
+        };
+        self.calls.tree.add_ineligible_node(node);
+        self.manifest.remove_node(node, reason);
     }
 
     /// An owner's broken link says nothing about `nodes`, so they leave the pass only if they miss a probe too.

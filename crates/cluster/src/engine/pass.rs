@@ -86,6 +86,8 @@ pub(super) struct Pass<'a> {
     pub publication: Option<Publication>,
     /// The nodes that have left the manifest because they had not answered.
     pub cut_nodes: Vec<NodeIndex>,
+    /// When a join has first and last started again because it had lost a node.
+    pub restart_times: Option<(Instant, Instant)>,
     /// See [`insitu_join::CopyEvidence`].
     pub copy_free_nodes: Vec<NodeIndex>,
     pub logs_with_copies: Vec<(NodeIndex, u32)>,
@@ -257,6 +259,7 @@ impl<'a> Pass<'a> {
             is_void: false,
             publication: None,
             cut_nodes: Vec::new(),
+            restart_times: None,
             copy_free_nodes: Vec::new(),
             logs_with_copies: Vec::new(),
             held_links: None,

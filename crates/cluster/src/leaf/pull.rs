@@ -26,11 +26,14 @@ pub(crate) struct Senders {
     pub ineligible_nodes: Vec<NodeIndex>,
     /// A later pass can follow, so the owner need not wait for a few slow senders.
     pub may_skip_slow_nodes: bool,
+    /// The owner goes on without a sender that it loses, although other partitions may have that one's tuples.
+    pub may_skip_lost_nodes: bool,
 }
 tag_struct!(Senders {
     1: targets,
     2: ineligible_nodes,
-    3: may_skip_slow_nodes
+    3: may_skip_slow_nodes,
+    4: may_skip_lost_nodes
 });
 
 impl Senders {
@@ -40,6 +43,7 @@ impl Senders {
             targets: self.targets.iter().filter_map(convert).collect(),
             ineligible_nodes: self.ineligible_nodes.clone(),
             may_skip_slow_nodes: self.may_skip_slow_nodes,
+            may_skip_lost_nodes: self.may_skip_lost_nodes,
         }
     }
 }
@@ -48,7 +52,7 @@ impl Senders {
 #[derive(Default)]
 pub(crate) struct OwnerOutput<T> {
     /// `None` if a sender is lost. The coordinator then starts again without it, since all partitions must stand for
-    /// the same nodes.
+    /// the same nodes. See [`Senders::may_skip_lost_nodes`].
     pub result: Option<T>,
     /// `Unreachable` says only that this owner does not reach the sender, `Stalled` that its disk hangs, and `Pending` that
     /// it is slow.
@@ -71,7 +75,7 @@ impl<T> OwnerOutput<T> {
 }
 
 impl NodeCall {
-    /// Has `senders` run `operator`. Returns at the first one that is lost or stalled. The caller sets `result`, and has
+    /// Has `senders` run `operator`. Returns at the first one that is lost or stalled, unless it may skip those. The caller sets `result`, and has
     /// reserved `planned_bytes` for the frames.
     pub async fn pull<O: Operator, T: Default>(
         &self,
@@ -109,7 +113,7 @@ impl NodeCall {
         let mut merger = ReplyMerger::new(operator, session.inventory.clone());
         let mut output = OwnerOutput::default();
         let mut updates = tree.call(call, &self.contact);
-        while output.lost.is_empty() {
+        while output.lost.is_empty() || (senders.may_skip_lost_nodes && !outstanding.is_empty()) {
             let next = match skip_time {
                 Some(time) => run_until(updates.next(), sleep_until(time)).await,
                 None => Some(updates.next().await),
@@ -135,6 +139,9 @@ impl NodeCall {
                 .liveness
                 .iter()
                 .filter(|change| change.1 == Liveness::Stalled);
+            for (node, _) in stalled.clone() {
+                outstanding.remove(node);
+            }
             let get_reason = |node| match session.resources.peers.is_stalled(node) {
                 true => GapReason::Unreachable,
                 false => GapReason::Stalled,

@@ -67,10 +67,11 @@ impl<const IS_AFTER_COUNT: bool> Operator for EvaluateSpans<IS_AFTER_COUNT> {
     async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
         let session = &call.session;
         let _reservation = session.reserve_memory(self.read.get_memory()).await?;
+        let may_skip_lost_nodes = self.senders.may_skip_lost_nodes;
         let (reply, mut output) = call
             .pull(self.read.clone(), self.senders, self.read.get_memory())
             .await;
-        if output.lost.is_empty() {
+        if output.lost.is_empty() || may_skip_lost_nodes {
             output.result = Some(evaluate_page(session, &self.read, self.page, reply).await?);
         }
         Ok(call.build_block(output))

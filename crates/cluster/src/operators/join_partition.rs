@@ -82,7 +82,7 @@ impl Operator for JoinPartition {
                 complete_prefix_sets(&call, partition, &self.senders, reply.frames, &mut output)
                     .await?;
         }
-        if output.lost.is_empty() {
+        if output.lost.is_empty() || self.senders.may_skip_lost_nodes {
             let (batches, inexact_times) =
                 expand_presence_sets(session, self.partition, reply.frames).await?;
             let _excess = reserve_excess(session, self.expected_bytes, &batches).await?;

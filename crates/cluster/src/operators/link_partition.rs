@@ -221,6 +221,7 @@ impl Owner<'_> {
             targets,
             ineligible_nodes: self.operator.id_senders.ineligible_nodes.clone(),
             may_skip_slow_nodes: self.operator.id_senders.may_skip_slow_nodes,
+            may_skip_lost_nodes: false,
         };
         let planned_bytes = self.operator.expected_id_count.saturating_mul(BYTES_PER_ID);
         let (reply, output) = self

@@ -39,6 +39,7 @@ mod random_membership;
 mod registrars;
 mod revision_rules;
 mod revisions;
+mod rolling_faults;
 mod routes;
 mod runtime;
 mod scale;

@@ -7,7 +7,7 @@ use crate::engine::pass::{PROGRESS_PERIOD, Pass};
 use crate::engine::plan::{Decision, Shuffle};
 use crate::engine::planner::plan_shuffle;
 use crate::engine::presence::{PresenceCase, choose_prefix_bits, choose_presence_steps};
-use crate::leaf::{ENCODED_TUPLE_BYTES, Presence};
+use crate::leaf::{ENCODED_TUPLE_BYTES, Presence, Senders};
 use crate::operators::join_partition::{
     Join, JoinPartition, MAX_TIED_WINNERS, get_join_memory, join_batches,
 };
@@ -202,15 +202,30 @@ async fn join_page(
             );
             continue;
         }
-        let presence =
+        // A later page must have the matches that the first has counted.
+        let may_skip_lost_nodes = max_rank == Micros::MAX && pass.tolerate_repeated_losses();
+        let mut presence =
             match undecided_nodes.is_empty() && pass.manifest.list_ambiguous_logs().is_empty() {
                 true => plan_presence(pass, selections, shuffle, winner_count),
                 false => None,
             };
+        // The suffixes of a lost sender's prefixes would be missing.
+        if let Some(presence) = presence.as_mut().filter(|_| may_skip_lost_nodes) {
+            presence.prefix_bits = 0;
+        }
         (pass.summary.decisions).extend(
             presence.map(|Presence { prefix_bits, .. }| Decision::PresenceSets { prefix_bits }),
         );
-        if let Ok(results) = join_on_owners(pass, selections, bounds, shuffle, presence).await {
+        if let Ok(results) = join_on_owners(
+            pass,
+            selections,
+            bounds,
+            shuffle,
+            presence,
+            may_skip_lost_nodes,
+        )
+        .await
+        {
             break (results, bounds);
         }
     };
@@ -397,19 +412,21 @@ async fn join_on_owners(
     bounds: PageBounds,
     shuffle: Shuffle,
     presence: Option<Presence>,
+    may_skip_lost_nodes: bool,
 ) -> Result<Vec<Result<JoinResult, GapReason>>, ManifestChanged> {
-    let senders = pass.build_senders(selections.by_node.values().map(|tuples| {
+    let mut senders = pass.build_senders(selections.by_node.values().map(|tuples| {
         let selected = SelectedTuples {
             key: tuples.key,
             tuple_count: tuples.tuple_count,
         };
         (tuples.node, selected)
     }));
+    senders.may_skip_lost_nodes = may_skip_lost_nodes;
     let join = build_join(pass, selections, bounds);
     let count = shuffle.pass_count * shuffle.owner_count;
     let expected_bytes = selections.sum_weights() * ENCODED_TUPLE_BYTES / u64::from(count);
     let placement = pass.place_owners(shuffle.owner_count, Some(expected_bytes));
-    let build_operator = |index| JoinPartition {
+    let build_operator = |index, senders: &Senders| JoinPartition {
         partition: ReadPartition {
             index,
             count,
@@ -430,7 +447,7 @@ async fn join_on_owners(
             break;
         }
         let operators: Vec<JoinPartition> = (first_index..first_index + shuffle.owner_count)
-            .map(build_operator)
+            .map(|index| build_operator(index, &senders))
             .collect();
         for mut result in pass
             .gather_from_owners(operators, &senders, &placement)
@@ -442,6 +459,7 @@ async fn join_on_owners(
             }
             results.push(result);
         }
+        (senders.targets).retain(|target| pass.manifest.is_live(target.node));
         if results.iter().any(Result::is_err) {
             break;
         }

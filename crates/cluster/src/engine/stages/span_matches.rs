@@ -26,7 +26,7 @@ const MAX_UNRESERVED_CANDIDATES: u64 = 50_000;
 /// Services that are named like IDs would give one for each call.
 const MAX_EDGES: usize = 20_000;
 
-/// What a verdict depends on besides the trace's events: the nodes, whether they have gaps, and their ambiguous logs.
+/// What a verdict depends on besides the trace's events: the counted nodes, whether they have gaps, and their ambiguous logs.
 type Evidence = (Vec<NodeIndex>, bool, Vec<((NodeIndex, u32), Window)>);
 
 /// The window has more than `max_count` candidates, and at most that many from `since` on.
@@ -54,6 +54,7 @@ pub(super) async fn join_with_spans(
         };
         match result {
             Ok(true) => return Ok(page),
+            Ok(false) if describe_evidence(&pass.manifest).0 != evidence.0 => pass.record_restart(),
             Ok(false) => {}
             Err(reason) => {
                 for node in pass.manifest.list_live_nodes() {
@@ -71,8 +72,16 @@ pub(super) async fn join_with_spans(
 }
 
 fn describe_evidence(manifest: &Manifest) -> Evidence {
+    let losses = manifest.list_losses().into_iter();
+    let mut nodes = manifest.list_live_nodes();
+    nodes.extend(
+        losses
+            .map(|loss| loss.node)
+            .filter(|&it| manifest.is_counted(it)),
+    );
+    nodes.sort_unstable();
     (
-        manifest.list_live_nodes(),
+        nodes,
         manifest.has_tuple_gaps(),
         manifest.list_ambiguous_logs(),
     )
@@ -134,6 +143,7 @@ async fn decide_candidates(
     let (key, graph) = (selections.key, &selections.links.graph);
     let weight = key.sample.map_or(1, |sample| 1 << sample.bits);
     let mut pages = SpanPages::new(pass, candidates.len(), key.since, graph, weight);
+    pages.may_skip_lost_nodes = pass.tolerate_repeated_losses();
     // The finished part is the end of the window, whatever the result's order.
     candidates.sort_by_key(|candidate| Reverse(candidate.match_time));
     let (mut next, mut match_count) = (0, 0);

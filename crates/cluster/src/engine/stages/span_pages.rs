@@ -54,6 +54,8 @@ pub(super) struct SpanPages<'a> {
     seconds_per_trace: Option<f64>,
     /// See [`ReadSpans::reads_all_evidence`].
     reads_all_evidence: bool,
+    /// See [`crate::leaf::Senders::may_skip_lost_nodes`].
+    pub may_skip_lost_nodes: bool,
 }
 
 impl<'a> SpanPages<'a> {
@@ -75,6 +77,7 @@ impl<'a> SpanPages<'a> {
             max_round_length: MAX_OWNERS * MAX_PAGE_TRACES,
             seconds_per_trace: None,
             reads_all_evidence: false,
+            may_skip_lost_nodes: false,
         }
     }
 
@@ -250,6 +253,7 @@ impl<'a> SpanPages<'a> {
     ) -> Result<Vec<EvaluatedPage>, GapReason> {
         let build_operator = |(traces, index): (&&[u64], u32)| {
             let mut senders = pass.build_senders(members.list_arguments(pass, traces));
+            senders.may_skip_lost_nodes = self.may_skip_lost_nodes;
             share_arguments(&mut senders.targets, pass.manifest.get_feature_level());
             EvaluateSpans::<IS_AFTER_COUNT> {
                 read: self.build_read(pass, traces),
@@ -258,7 +262,8 @@ impl<'a> SpanPages<'a> {
             }
         };
         let operators = Vec::from_iter(pages.iter().zip(0..).map(build_operator));
-        let senders = pass.build_senders(members.list_arguments(pass, &[]));
+        let mut senders = pass.build_senders(members.list_arguments(pass, &[]));
+        senders.may_skip_lost_nodes = self.may_skip_lost_nodes;
         let placement = pass.place_owners(pages.len() as u32, None);
         match pass
             .gather_from_owners(operators, &senders, &placement)
