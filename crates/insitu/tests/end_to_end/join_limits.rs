@@ -148,12 +148,17 @@ fn line_with_many_trace_ids_is_read_once_for_all_of_them() {
     crate::causes::write_log(logs.path(), "worker", "worker", (0..4).map(build_event));
     let cluster = start_cluster(logs.path());
     // A pass over each line for each of its traces would read 500 GB.
-    for flag in ["--by=first_error.service", "--value=duration"] {
+    for flags in [
+        &["--by=first_error.service"][..],
+        &["--by=first_error.service", "--value=duration"],
+    ] {
         let query = Query::traces("{level:error}", ALL_TIME).with_limit(Some(0));
-        let query = query.with_arguments(&[flag, "--timeout=2m"]);
+        let query = query
+            .with_arguments(flags)
+            .with_arguments(&["--timeout=2m"]);
         let summary = cluster.client.run_query(&query).unwrap().summary;
-        assert_eq!(summary.status, Status::Complete, "{flag}");
-        assert_eq!(summary.count.total, TRACE_COUNT as u64, "{flag}");
+        assert_eq!(summary.status, Status::Complete, "{flags:?}");
+        assert_eq!(summary.count.total, TRACE_COUNT as u64, "{flags:?}");
     }
 }
 

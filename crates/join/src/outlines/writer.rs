@@ -4,14 +4,17 @@ use super::OutlineSpec;
 use super::codec::*;
 use foldhash::HashMap;
 use insitu_model::aggregate::pack_elements;
-use insitu_model::record::Line;
+use insitu_model::record::{EventId, Line};
 use insitu_model::store::ParsedEvent;
 use insitu_model::timeline::{
-    OutlineEvent, RecoveryEvidence, find_duration_readings, list_named_spans, shows_progress,
+    OutlineEvent, RecoveryEvidence, SpanKey, find_duration_readings, list_named_spans,
+    shows_progress,
 };
 use insitu_query::Level;
+use insitu_query::Micros;
 use insitu_query::Resolution;
 use insitu_query::filter::Target;
+use std::sync::Arc;
 
 /// Builds one frame.
 pub struct OutlineWriter<'a> {
@@ -26,6 +29,17 @@ pub struct OutlineWriter<'a> {
     source_queues: SourceQueues,
     /// By the trace's index in the page.
     traces: HashMap<u32, (Previous, Vec<u8>)>,
+    /// With the stream, the position and the ID of the last line, which may be in thousands of traces.
+    last_facts: Option<((u32, u64, EventId), TextFacts)>,
+}
+
+/// What takes a pass over a line's text, and is the same in each of its traces.
+struct TextFacts {
+    value: Option<Arc<[u8]>>,
+    evidence: Option<RecoveryEvidence>,
+    named_spans: Vec<SpanKey>,
+    other_duration: Option<Micros>,
+    shows_progress: bool,
 }
 
 impl<'a> OutlineWriter<'a> {
@@ -43,6 +57,7 @@ impl<'a> OutlineWriter<'a> {
             source_names: Vec::new(),
             source_queues: Vec::new(),
             traces: HashMap::default(),
+            last_facts: None,
         }
     }
 
@@ -50,31 +65,17 @@ impl<'a> OutlineWriter<'a> {
     pub fn add_line(&mut self, trace: u32, line: &Line, parsed: Option<&ParsedEvent<'_>>) -> usize {
         let event = OutlineEvent::from_line(line);
         let source = self.find_source(line, &event);
-        let needs_first_error = self.spec.needs_first_error;
-        let has_evidence = self.spec.reads_first_error()
-            && (self.reads_all_evidence || line.level >= Some(Level::Warn));
-        let read_value = |target: &Target, is_of_first_error: bool| {
-            let parsed = parsed.filter(|_| event.is_error || !is_of_first_error)?;
-            pack_elements(target.list_elements(parsed.event, parsed.source))
+        let key = (line.stream, line.position, line.key.id);
+        let facts = match self.last_facts.take() {
+            Some((last_key, facts)) if last_key == key => facts,
+            _ => self.read_text_facts(line, &event, parsed),
         };
-        let mut value = (self.target).and_then(|target| read_value(target, needs_first_error));
-        if !self.spec.group_filters.is_empty() {
-            let filter_values = (self.spec.group_filters.iter())
-                .map(|(filter, target)| read_value(target, filter.is_of_first_error));
-            let values = Vec::from_iter([value].into_iter().chain(filter_values));
-            let values = GroupValues::from_iter(values.iter().map(Option::as_deref));
-            let bytes = postcard::to_vec(&values).expect("a vector can grow");
-            value = Some(bytes.into());
-        }
+        let facts = &self.last_facts.insert((key, facts)).1;
         let details = EventDetails {
-            value: value.as_deref(),
-            evidence: has_evidence.then(|| RecoveryEvidence::read(line)),
-            named_spans: match (event.span, event.parent) {
-                (Some(_), None) => list_named_spans(line).collect(),
-                _ => Vec::new(),
-            },
-            other_duration: (parsed.filter(|_| line.duration.is_some()))
-                .and_then(|parsed| Some(find_duration_readings(parsed.event)?[0])),
+            value: facts.value.as_deref(),
+            evidence: facts.evidence,
+            named_spans: facts.named_spans.clone(),
+            other_duration: facts.other_duration,
         };
         let ids = line.ids.as_deref();
         let flags = [
@@ -87,7 +88,7 @@ impl<'a> OutlineWriter<'a> {
                 IS_FROM_LINK_FIELD,
                 ids.is_some_and(|ids| ids.is_from_link_field),
             ),
-            (SHOWS_PROGRESS, has_evidence && shows_progress(line)),
+            (SHOWS_PROGRESS, facts.shows_progress),
         ];
         let (previous, bytes) = self.traces.entry(trace).or_default();
         let spans = [event.span, event.parent];
@@ -117,6 +118,41 @@ impl<'a> OutlineWriter<'a> {
         let start = bytes.len();
         postcard::to_extend(&packed, bytes).expect("a vector can grow");
         bytes.len() - start
+    }
+
+    fn read_text_facts(
+        &self,
+        line: &Line,
+        event: &OutlineEvent,
+        parsed: Option<&ParsedEvent<'_>>,
+    ) -> TextFacts {
+        let needs_first_error = self.spec.needs_first_error;
+        let has_evidence = self.spec.reads_first_error()
+            && (self.reads_all_evidence || line.level >= Some(Level::Warn));
+        let read_value = |target: &Target, is_of_first_error: bool| {
+            let parsed = parsed.filter(|_| event.is_error || !is_of_first_error)?;
+            pack_elements(target.list_elements(parsed.event, parsed.source))
+        };
+        let mut value = (self.target).and_then(|target| read_value(target, needs_first_error));
+        if !self.spec.group_filters.is_empty() {
+            let filter_values = (self.spec.group_filters.iter())
+                .map(|(filter, target)| read_value(target, filter.is_of_first_error));
+            let values = Vec::from_iter([value].into_iter().chain(filter_values));
+            let values = GroupValues::from_iter(values.iter().map(Option::as_deref));
+            let bytes = postcard::to_vec(&values).expect("a vector can grow");
+            value = Some(bytes.into());
+        }
+        TextFacts {
+            value,
+            evidence: has_evidence.then(|| RecoveryEvidence::read(line)),
+            named_spans: match (event.span, event.parent) {
+                (Some(_), None) => list_named_spans(line).collect(),
+                _ => Vec::new(),
+            },
+            other_duration: (parsed.filter(|_| line.duration.is_some()))
+                .and_then(|parsed| Some(find_duration_readings(parsed.event)?[0])),
+            shows_progress: has_evidence && shows_progress(line),
+        }
     }
 
     fn find_source(&mut self, line: &Line, event: &OutlineEvent) -> u32 {
