@@ -1,4 +1,4 @@
-"""2065. An absence alert fires falsely, without `InsituCoverage`, after a rebuild for which no peer has the node's list.
+"""2065. An absence alert fires falsely, without `InsituCoverage`, after a rebuild if no peer has the node's list.
 
 The peers still run 0.4.0. The command calls the absences `possible`, but has no caveat. The control upgrades all nodes.
 """

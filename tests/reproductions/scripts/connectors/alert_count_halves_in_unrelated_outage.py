@@ -1,7 +1,7 @@
 """2063. While any node is down, a pattern's alert counts only the larger of its paired and its unpaired requests.
 
 Ten failed requests have a trace ID, and ten others only a request ID. The node that fails has none of their events, and
-is within `min_coverage`. The control leaves it running. With `--deleted-log`, its log is deleted instead, as with a pod.
+is within `min_coverage`. The control leaves it running. With `--deleted-log`, its log is deleted instead.
 """
 
 import os

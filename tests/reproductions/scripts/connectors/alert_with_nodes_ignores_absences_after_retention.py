@@ -1,4 +1,4 @@
-"""2064. An absence alert with `nodes` never starts while any log of its window is deleted, however far from the matches.
+"""2064. An absence alert with `nodes` never starts while any log of its window is deleted, however old it is.
 
 Retention deletes a rotation that ends 5 hours before the ten unfinished requests. The control has no `nodes`.
 """

@@ -34,7 +34,8 @@ def check_behaviour(is_control):
         time.sleep(3)
         (trace,), summary = cluster.run_query("trace", format_trace_id(1))
         return not trace["whole"], (
-            f"{len(trace['events'])} of 2 events, whole {trace['whole']}, {summary['status']}, caveats {summary.get('caveats')}"
+            f"{len(trace['events'])} of 2 events, whole {trace['whole']}, {summary['status']}, "
+            f"caveats {summary.get('caveats')}"
         )
 
 

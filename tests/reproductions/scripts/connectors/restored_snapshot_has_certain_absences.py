@@ -1,4 +1,4 @@
-"""2062. A machine that is restored from a disk snapshot has no gap for the logs since then, although its peers have the list.
+"""2062. A machine that is restored from a disk snapshot has no gap for the logs since then.
 
 The snapshot has the state directory and the logs. The control restores only the logs, and deletes the state.
 """
