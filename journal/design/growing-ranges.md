@@ -21,12 +21,14 @@ The four removals stay. An attempt runs on a copy of the pass's state, and a nod
 
 - The gap before the range first had the reason `deadline`. The oracle rejected it: before a `deadline` frontier a node has read nothing, while a later `since` leaves the lookback and the margin
   read. It is a `budget` gap, and the summary's reason names the timeout.
+- The ranges of a sampled `graph` were first chosen by its source step's count. That counts events, not traces, so a busy fleet had no range at all, and six queries at once on 12 local agents
+  left it without a result. The first range now always runs, and its matches decide the others.
 - The client prefers an earlier revision only to a final one with `deadline` gaps. So a pass behind a revision that covers more still gives up its nodes.
 
 ## Left
 
 - `--reverse` also keeps the end of the window. Its start needs an `until` in the selections, the fetch and the coverage.
-- A sampled `graph` has only ranges of up to 4,000 traces, since a longer exact one costs more than the whole sample.
+- A sampled `graph` has, after its first, only ranges of up to 4,000 traces, since a longer exact one costs more than the whole sample.
 - A pattern that is not broad tries shorter ranges only after its limit. After a timeout that is one of under 1% of the window.
 - The calls of an abandoned attempt run on until the query ends, beside its fetch.
 - Broad queries share the processors, and take turns only for link memory. A span query keeps that memory while it reads outlines.

@@ -154,6 +154,37 @@ fn timeout_in_a_large_round_leaves_a_shorter_range() {
 }
 
 #[test]
+fn graph_of_traces_with_many_events_has_a_range() {
+    simulate(async {
+        let build_event = |index: u32| Event {
+            time: WINDOW.until - 10 * SECOND + i64::from(index) * 50,
+            trace: index / 50,
+            word: "ok",
+        };
+        let events = vec![(0..200_000).map(build_event).collect()];
+        let fleet = &Fleet::new(1, events, Limits::default())
+            .start_agents()
+            .await;
+        let mut request = build_traces_request("{ok}");
+        request.options.analysis = Some(Analysis::Graph);
+        request.options.timeout = 5 * SECOND;
+        // The calls that follow the first outlines outlast the query.
+        let slow_down = async {
+            while fleet.nodes[0].logs.looked_up_id_count.load(Relaxed) == 0 {
+                sleep(Duration::from_micros(100)).await;
+            }
+            fleet.slow_down_scans(0, Duration::from_secs(50));
+        };
+        let summary = join(fleet.run_query(0, &request), slow_down)
+            .await
+            .0
+            .summary;
+        assert_eq!(summary.status, Status::Truncated);
+        assert!(summary.count.total > 0 && summary.coverage.nodes[0].ranges.len() == 1);
+    });
+}
+
+#[test]
 fn more_time_never_covers_less() {
     check_timeouts(1);
 }

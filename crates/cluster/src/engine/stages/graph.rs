@@ -58,10 +58,9 @@ pub(super) async fn build_graph(pass: &mut Pass<'_>) {
     pass.emit(records).await;
 }
 
-/// Whether the exact graph of a `share` of the `counted` tuples costs much less than that of all, which may be sampled.
-pub(super) fn is_cheaper_than_graph(pattern: &Pattern, counted: &Selections, share: f64) -> bool {
-    let source_count = choose_source_steps(&pattern.root, &counted.count_steps(pattern)).1;
-    source_count <= MAX_EXACT_TRACES || source_count as f64 * share <= MIN_STORED_TRACES as f64
+/// Whether the exact graph of a `share` of `trace_count` traces costs much less than that of all, which may be sampled.
+pub(super) fn is_cheaper_than_graph(trace_count: f64, share: f64) -> bool {
+    trace_count <= MAX_EXACT_TRACES as f64 || trace_count * share <= MIN_STORED_TRACES as f64
 }
 
 /// The matches of a sample. `None` if the graph should be exact, or the tuples cannot be sampled.

@@ -144,10 +144,6 @@ pub(super) async fn join_longest_range(
     all_ranges.retain(|range| {
         !has_whole_revision && early_revisions.frontier.is_none_or(|it| range.since < it)
     });
-    all_ranges.retain(|range| {
-        context.plan.stage != Stage::BuildGraph
-            || is_cheaper_than_graph(pattern, counted, range.share)
-    });
     let has_deadline = pass.request.options.limit.is_some();
     let mut ranges = match volume.is_broad() && has_deadline {
         true => &all_ranges[..],
@@ -195,6 +191,12 @@ pub(super) async fn join_longest_range(
             context.early_revisions.lock().has_whole_join |=
                 pass.manifest.is_whole_window_searched() && !pass.manifest.is_mostly_empty();
             return Some(attempt.accept(pass, None));
+        }
+        if context.plan.stage == Stage::BuildGraph {
+            let trace_count =
+                attempt.joined.1.result.match_counts.iter().sum::<u64>() as f64 / share;
+            ranges = &ranges
+                [..ranges.partition_point(|it| is_cheaper_than_graph(trace_count, it.share))];
         }
         // The next join waits for memory of that purpose.
         attempt.joined.1._reservation = None;
