@@ -130,7 +130,8 @@ fn find_unordered_recovery(
     let is_proven = is_own(proof_line)
         && read_evidence(proof_line).is_success
         && timeline.texts.shows_progress(lines[*proof_line].index)
-        && recovered.iter().any(|error| read_evidence(error).is_retry);
+        && recovered.iter().any(|error| read_evidence(error).is_retry)
+        && !ends_in_failure(timeline, proof_position..end);
     let proof = if is_proven {
         Proof::Proven
     } else {
@@ -171,7 +172,7 @@ fn find_continuation(
             origin_position..failure_position,
             failure_span,
         )
-        .is_some()
+        .is_some_and(|position| !ends_in_failure(timeline, position..failure_position))
     };
 
     // Progress off the path matters only beside that of the service.
@@ -374,6 +375,20 @@ fn find_recovery_proof(
         }
     }
     None
+}
+
+/// Whether the span that logs the evidence at the start of `range` ends that part of the timeline with a failure below the
+/// level `error`, as with a response of 503. Its retry or fallback has then failed too.
+fn ends_in_failure(timeline: Timeline<'_>, range: Range<usize>) -> bool {
+    let get_span = |index: usize| timeline.tree.line_spans[index];
+    let span = get_span(timeline.order[range.start]);
+    let mut later_events = timeline.order[range].iter().skip(1);
+    (later_events.rfind(|index| get_span(**index) == span)).is_some_and(|&index| {
+        let line = &timeline.lines[index];
+        !line.is_error
+            && !timeline.texts.shows_progress(line.index)
+            && !timeline.texts.read_evidence(line.index).is_fallback
+    })
 }
 
 /// What has happened since the latest error of the origin's service.
