@@ -36,7 +36,10 @@ def check_behaviour(is_control):
         (trace,), _ = cluster.run_query("trace", trace_id)
         marked = [it["service"] for it in trace["events"] if it.get("first_error") or it.get("possible_first_error")]
         (row,), summary = cluster.run_query("traces", "{level:error}", "--by", "first_error.service")
-        return "payment" in marked, f"the failure began in payment; marked {marked}, {row['group']}, {summary['status']}"
+        return (
+            "payment" in marked,
+            f"the failure began in payment; marked {marked}, {row['group']}, {summary['status']}",
+        )
 
 
 run_check(check_behaviour)

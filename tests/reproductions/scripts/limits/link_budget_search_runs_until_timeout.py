@@ -6,6 +6,7 @@ The gateway logs only request IDs: 2.2 million in 40 minutes. Checkout logs the 
 """
 
 # seconds: 95
+# stall timeout: default
 # varies: latency
 
 import time

@@ -1,8 +1,10 @@
-"""2041. While one agent of the fleet runs 0.4.0, concurrent patterns no longer wait for link memory, and are `truncated`.
+"""2041. While one agent of the fleet runs 0.4.0, concurrent patterns no longer wait for link memory, and are
+`truncated`.
 
-The gateway logs 1.2 million request IDs, and the default `query_memory` holds those of one query. Three queries start together.
-`payment` runs 0.4.0, and has no line that the pattern matches. `--old-coordinator` makes it the coordinator. `--control`
-upgrades it too, and `--all-old` runs 0.4.0 on all nodes. `--small` has 240,000 IDs and 24 MiB, and needs `--old-coordinator`.
+The gateway logs 1.2 million request IDs, and the default `query_memory` holds those of one query. Three queries start
+together. `payment` runs 0.4.0, and has no line that the pattern matches. `--old-coordinator` makes it the coordinator.
+`--control` upgrades it too, and `--all-old` runs 0.4.0 on all nodes. `--small` has 240,000 IDs and 24 MiB, and needs
+`--old-coordinator`.
 """
 
 # needs: previous-binary

@@ -1,8 +1,11 @@
-"""2043. If one node is still pending at the timeout, `patterns` of 90,000 templates is lossy, and says "too many templates".
+"""2043. If one node is still pending at the timeout, `patterns` of 90,000 templates is lossy, and says "too many
+templates".
 
-Up to 100,000 are counted exactly. Nodes `a` and `b` log the same 90,000 user names, and `a` 200 rare messages. `small-1`, with ten
-lines, is paused for longer than `--timeout`, within the stall timeout. `--control` has no pause.
+Up to 100,000 are counted exactly. Nodes `a` and `b` log the same 90,000 user names, and `a` 200 rare messages.
+`small-1`, with ten lines, is paused for longer than `--timeout`, within the stall timeout. `--control` has no pause.
 """
+
+# varies: race
 
 import os
 import signal

@@ -1,8 +1,9 @@
-"""2042. A pattern whose IDs exceed a node's link memory has no match and a `missing` healthy node, though a later `since` fits.
+"""2042. A pattern whose IDs exceed a node's link memory has no match and a `missing` healthy node, though a later
+`since` fits.
 
-The gateway logs 240,000 request IDs, and checkout their pairs. With 12 MiB of `query_memory`, the gateway cannot link all.
-With `--export`, it has 24 MiB, which is enough, but another user's export holds that memory. `--control` searches only the last
-quarter, or has no export.
+The gateway logs 240,000 request IDs, and checkout their pairs. With 12 MiB of `query_memory`, the gateway cannot link
+all. With `--export`, it has 24 MiB, which is enough, but another user's export holds that memory. `--control` searches
+only the last quarter, or has no export.
 """
 
 # seconds: 30
