@@ -4,7 +4,7 @@ mod history;
 mod removed_content;
 
 pub(crate) use history::{Doubts, GroupHistory, PathDoubts};
-pub(crate) use removed_content::RemovedContents;
+pub(crate) use removed_content::{ContentMatch, RemovedContents};
 
 use crate::catalog::Listing;
 use crate::error::{Problem, ReadError};

@@ -126,7 +126,7 @@ pub(crate) struct Discovery {
     /// The real paths of the numbered files that no source matches, and that are other instances' logs.
     instance_paths: BTreeSet<PathBuf>,
     /// The targets of dangling symlinks that an earlier walk has listed.
-    deleted_link_targets: BTreeSet<PathBuf>,
+    pub deleted_link_targets: BTreeSet<OsString>,
     /// The directories and symlinks that the result depends on. `None` if their stamps prove nothing.
     dependencies: Option<Vec<(PathBuf, Option<Stamp>)>>,
     /// The real paths of the files whose groups hold only up to a modification time, each with that time.
@@ -149,6 +149,7 @@ impl Discovery {
         let targets = link_targets.iter();
         (walk.selections).extend(targets.map(|it| (it.get_selector(), it.directory.clone())));
         walk.add_unmatched_rotations(previous);
+        walk.report_denied_files();
         let deleted_link_targets = walk.report_dangling_links();
         let unsupported_files = walk.list_unsupported_files();
         let skipped = walk.list_skipped_files();
@@ -196,7 +197,11 @@ impl Discovery {
     }
 
     /// What stands for the last walk after a restart.
-    pub fn restore(olddirs: BTreeSet<OsString>, states: &StreamStates) -> Discovery {
+    pub fn restore(
+        olddirs: BTreeSet<OsString>,
+        deleted_link_targets: BTreeSet<OsString>,
+        states: &StreamStates,
+    ) -> Discovery {
         let restore_member = |identity: &Identity| Member {
             source_index: 0,
             real_path: identity.real_path.as_ref().into(),
@@ -223,6 +228,7 @@ impl Discovery {
         Discovery {
             streams,
             olddirs,
+            deleted_link_targets,
             end_time: last_change.map(|time| UNIX_EPOCH + Duration::from_nanos(time.max(0) as u64)),
             ..Discovery::default()
         }

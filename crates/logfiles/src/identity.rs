@@ -19,7 +19,7 @@ mod update;
 mod verdicts;
 
 pub(crate) use absent::AbsentIdentities;
-pub(crate) use candidate::{SourceRules, has_dated_head};
+pub(crate) use candidate::{SourceRules, has_dated_head, list_head_timestamps};
 pub(crate) use ids::RetiredIds;
 pub(crate) use update::update_identities;
 

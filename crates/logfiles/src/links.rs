@@ -17,6 +17,10 @@ impl LinkOwners {
         LinkOwners([&self.0[..], &other.0].concat())
     }
 
+    pub fn is_subset(&self, other: &LinkOwners) -> bool {
+        self.0.iter().all(|owner| other.0.contains(owner))
+    }
+
     /// Fails unless each user owns `real_path`, or owns a directory above it from which every user can read it. The result
     /// holds only for the returned file, which is `None` if there is nothing to check.
     pub fn check_access(&self, real_path: &Path) -> io::Result<Option<FileId>> {

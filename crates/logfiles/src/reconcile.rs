@@ -179,7 +179,9 @@ pub(crate) fn reconcile_observation(
         record_volume_accesses(&mut state, &observation, &listing, &context.cache);
     }
     prune_group_history(&mut state);
-    if state.discovery.olddirs != observation.discovery.olddirs {
+    if state.discovery.olddirs != observation.discovery.olddirs
+        || state.discovery.deleted_link_targets != observation.discovery.deleted_link_targets
+    {
         context.cache.mark_dirty();
     }
     state.discovery = observation.discovery;
@@ -342,7 +344,7 @@ fn create_stream(
         let access = update_access(
             history,
             identity.id,
-            observed,
+            (observed, state),
             *member_index,
             &context.cache,
         );
@@ -377,7 +379,7 @@ fn create_stream(
 fn update_access(
     history: &mut Arc<GroupHistory>,
     id: u64,
-    observed: &StreamObservation,
+    (observed, state): (&StreamObservation, &StreamState),
     member_index: usize,
     cache: &Cache,
 ) -> Access {
@@ -386,7 +388,12 @@ fn update_access(
     }
     let files = &observed.files;
     let is_beside_live_file = files.has_live_file() && !files.members[member_index].is_archived;
-    let groups = observed.get_groups(member_index);
+    let mut groups = observed.get_groups(member_index);
+    if is_beside_live_file && is_rotation_of_ungrouped_log(history, id, observed, state) {
+        Arc::make_mut(history).set_path_doubts(id, Default::default());
+        groups.ambiguous = Default::default();
+        cache.mark_dirty();
+    }
     let real_path = &*files.members[member_index].real_path;
     if let Some(doubts) = history.resolve_path_doubts(id, (real_path, &groups), is_beside_live_file)
     {
@@ -399,6 +406,26 @@ fn update_access(
         cache.mark_dirty();
     }
     access
+}
+
+/// Whether the generation `id` came into doubt at the path of the live file of `observed`, which now has other content that
+/// needs no named group. An empty live file is no evidence, since a rotator creates one for any name.
+fn is_rotation_of_ungrouped_log(
+    history: &GroupHistory,
+    id: u64,
+    observed: &StreamObservation,
+    state: &StreamState,
+) -> bool {
+    let live_index = observed.files.members.len() - 1;
+    let is_ungrouped = |live: &Fingerprint| {
+        let groups = observed.get_groups(live_index);
+        (state.identities.get(&live.stamp.get_file_id())).is_some_and(|it| {
+            it.id != id && history.list_possible_groups(it.id, &groups).is_empty()
+        })
+    };
+    history.has_doubts_from_path(id, &observed.files.members[live_index].real_path)
+        && (observed.contents.iter())
+            .any(|(index, live)| *index == live_index && is_ungrouped(live))
 }
 
 fn is_unchanged(generation: &Generation, member: &Member, fingerprint: &Arc<Fingerprint>) -> bool {

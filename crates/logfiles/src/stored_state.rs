@@ -43,6 +43,10 @@ pub(crate) struct StoredState {
     /// False if a release has written the state that drops those two.
     #[serde(deserialize_with = "deserialize_or_default")]
     has_all_groups: bool,
+    #[serde(deserialize_with = "deserialize_or_default")]
+    head_doubts: foldhash::HashMap<u64, Doubts>,
+    #[serde(deserialize_with = "deserialize_or_default")]
+    deleted_link_targets: BTreeSet<OsString>,
 }
 
 /// For a last field, before which an older state file ends.
@@ -66,6 +70,8 @@ impl StoredState {
             path_doubts: state.group_history.path_doubts.clone(),
             removed_contents: state.group_history.removed_contents.clone(),
             has_all_groups: true,
+            head_doubts: state.group_history.head_doubts.clone(),
+            deleted_link_targets: state.discovery.deleted_link_targets.clone(),
         }
     }
 
@@ -73,6 +79,7 @@ impl StoredState {
         self.doubts = take(&mut history.doubts);
         self.path_doubts = take(&mut history.path_doubts);
         self.removed_contents = take(&mut history.removed_contents);
+        self.head_doubts = take(&mut history.head_doubts);
         self.group_history = history;
     }
 
@@ -82,6 +89,7 @@ impl StoredState {
         history.doubts = take(&mut self.doubts);
         history.path_doubts = take(&mut self.path_doubts);
         history.removed_contents = take(&mut self.removed_contents);
+        history.head_doubts = take(&mut self.head_doubts);
         history
     }
 
@@ -148,7 +156,11 @@ impl StoredState {
             sources_hash: hasher.finish(),
             path_hashes: Arc::new(path_hashes),
             group_history: Arc::new(group_history),
-            discovery: Arc::new(Discovery::restore(self.olddirs, &self.state.streams)),
+            discovery: Arc::new(Discovery::restore(
+                self.olddirs,
+                self.deleted_link_targets,
+                &self.state.streams,
+            )),
             absent_identities: self.absent_identities,
             verdicts: Arc::new(self.verdicts),
             ..self.state

@@ -27,6 +27,9 @@ pub(crate) struct GroupHistory {
     pub path_doubts: HashMap<u64, PathDoubts>,
     #[serde(skip)]
     pub removed_contents: RemovedContents,
+    /// By ID, from removed content that an incomplete head matches. They are computed again when that head grows.
+    #[serde(skip)]
+    pub head_doubts: HashMap<u64, Doubts>,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -52,13 +55,31 @@ pub(crate) struct PathDoubts {
     groups: GroupSet,
     /// Of the last real path.
     path_hash: u64,
+    /// Of the real path at which the first of `groups` arose.
+    first_path_hash: u64,
     /// Some of `groups` may be from an earlier path.
     has_moved: bool,
     /// It has moved to an exempt path, whose source says nothing about the earlier one.
     is_permanent: bool,
 }
 
+fn hash_path(path: &Path) -> u64 {
+    xxh3_64(path.as_os_str().as_encoded_bytes())
+}
+
 impl Doubts {
+    fn insert_all(&mut self, other: &Doubts) {
+        self.ambiguous.insert_all(&other.ambiguous);
+        self.distinct.insert_all(&other.distinct);
+    }
+
+    pub fn add_groups(&mut self, groups: &GroupSet, is_distinct: bool) {
+        match is_distinct {
+            true => self.distinct.insert_all(groups),
+            false => self.ambiguous.insert_all(groups),
+        }
+    }
+
     pub(super) fn list_groups(&self, is_exempt: bool) -> GroupSet {
         let distinct = self.distinct.0.iter().filter(|_| !is_exempt);
         self.ambiguous.0.iter().chain(distinct).cloned().collect()
@@ -95,7 +116,11 @@ impl GroupHistory {
             }
             known.named_sets.retain(|set| !set.is_empty());
         }
-        for doubts in self.doubts.values_mut() {
+        for doubts in self
+            .doubts
+            .values_mut()
+            .chain(self.head_doubts.values_mut())
+        {
             doubts.remove_groups(&narrowed);
         }
         for doubts in self.path_doubts.values_mut() {
@@ -155,7 +180,7 @@ impl GroupHistory {
         if previous.is_none() && current.is_empty() {
             return None;
         }
-        let path_hash = xxh3_64(real_path.as_os_str().as_encoded_bytes());
+        let path_hash = hash_path(real_path);
         let mut doubts = previous.cloned().unwrap_or_default();
         if previous.is_some_and(|it| it.path_hash != path_hash) {
             doubts.has_moved = true;
@@ -165,9 +190,18 @@ impl GroupHistory {
         {
             doubts = PathDoubts::default();
         }
+        if doubts.groups.is_empty() {
+            doubts.first_path_hash = path_hash;
+        }
         doubts.path_hash = path_hash;
         doubts.groups.insert_all(current);
         (previous != Some(&doubts) || doubts.groups.is_empty()).then_some(doubts)
+    }
+
+    /// Whether the generation `id` has path doubts that arose at `real_path`, and that evidence can end.
+    pub fn has_doubts_from_path(&self, id: u64, real_path: &Path) -> bool {
+        (self.path_doubts.get(&id))
+            .is_some_and(|it| !it.is_permanent && it.first_path_hash == hash_path(real_path))
     }
 
     pub fn set_path_doubts(&mut self, id: u64, doubts: PathDoubts) {
@@ -181,6 +215,7 @@ impl GroupHistory {
     pub fn record_removals<'a>(&mut self, files: impl Iterator<Item = (u64, &'a Fingerprint)>) {
         let create_entry = |(id, file): (u64, &Fingerprint)| {
             let mut doubts = self.doubts.get(&id).cloned().unwrap_or_default();
+            (self.head_doubts.get(&id)).inspect(|it| doubts.insert_all(it));
             (self.path_doubts.get(&id)).inspect(|it| doubts.ambiguous.insert_all(&it.groups));
             let known = self.generations.get(&id).cloned().unwrap_or_default();
             RemovedContent::new(file, known.named_sets, doubts)
@@ -256,6 +291,9 @@ impl GroupHistory {
             self.add_doubts(id, &doubts.ambiguous, false);
             self.add_doubts(id, &doubts.distinct, true);
         }
+        if let Some(doubts) = earlier.head_doubts.get(&earlier_id) {
+            self.head_doubts.entry(id).or_default().insert_all(doubts);
+        }
         let path_doubts = earlier.path_doubts.get(&earlier_id);
         (self.path_doubts).extend(path_doubts.map(|doubts| (id, doubts.clone())));
     }
@@ -277,6 +315,7 @@ impl GroupHistory {
     fn list_doubts(&self, id: u64, is_exempt: bool) -> GroupSet {
         let mut groups =
             (self.doubts.get(&id)).map_or_else(GroupSet::default, |it| it.list_groups(is_exempt));
+        (self.head_doubts.get(&id)).inspect(|it| groups.insert_all(&it.list_groups(is_exempt)));
         (self.path_doubts.get(&id)).inspect(|it| groups.insert_all(&it.groups));
         groups
     }
@@ -312,11 +351,7 @@ impl GroupHistory {
 
     pub fn add_doubts(&mut self, id: u64, groups: &GroupSet, is_distinct: bool) {
         if !groups.is_empty() {
-            let doubts = self.doubts.entry(id).or_default();
-            match is_distinct {
-                true => doubts.distinct.insert_all(groups),
-                false => doubts.ambiguous.insert_all(groups),
-            }
+            (self.doubts.entry(id).or_default()).add_groups(groups, is_distinct);
         }
     }
 
@@ -338,6 +373,7 @@ impl GroupHistory {
     pub fn retain_generations(&mut self, is_kept: impl Fn(u64) -> bool) {
         self.generations.retain(|id, _| is_kept(*id));
         self.doubts.retain(|id, _| is_kept(*id));
+        self.head_doubts.retain(|id, _| is_kept(*id));
         self.path_doubts.retain(|id, _| is_kept(*id));
     }
 

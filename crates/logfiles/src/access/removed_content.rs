@@ -3,8 +3,9 @@
 use super::GroupSet;
 use super::history::Doubts;
 use crate::fingerprint::Fingerprint;
-use crate::identity::has_dated_head;
+use crate::identity::{has_dated_head, list_head_timestamps};
 use crate::mark::{ContentMark, MARK_LENGTH};
+use crate::stamp::SECOND_NANOS;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -13,6 +14,8 @@ use xxhash_rust::xxh3::xxh3_64;
 /// Past this number of entries, each new one evicts the oldest. One with lines of 100 bytes takes about 120 bytes in the state file.
 const MAX_ENTRY_COUNT: usize = 16_384;
 const MAX_LINE_COUNT: usize = 32;
+/// A timestamp that is older than its file's last write by more than this is not the time of that write, in any time zone.
+const MAX_EVENT_AGE_NANOS: i64 = 24 * 3600 * SECOND_NANOS;
 
 /// Oldest first.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -43,7 +46,7 @@ struct ContentSamples {
 pub(crate) enum ContentMatch {
     /// It has all of that content, with its timestamps or its exact modification time.
     Same,
-    /// It has the start of that content, with its timestamps.
+    /// It has the start of that content with its timestamps, or dated lines that may be a banner.
     Partial,
     /// It may as well be another log's equal output.
     Alike,
@@ -109,8 +112,25 @@ impl RemovedContent {
         shared.head = self.find_shared_head(file)?.into();
         let has_copied_time = file.stamp.modified == self.modified
             && file.stamp.born.is_none_or(|born| born > self.modified);
+        let is_copy = has_copied_time
+            || file.compression.is_some()
+            || file.stamp.born > Some(file.stamp.modified);
+        let (shared_timestamps, later_timestamps): (Vec<_>, Vec<_>) = list_head_timestamps(file)
+            .into_iter()
+            .partition(|it| it.offset < shared.head.len() as u64);
+        let may_be_banner = !is_copy
+            && own.prefix_hash.is_none()
+            && !shared_timestamps.iter().any(|it| it.is_record);
+        let min_event_time = self.modified.saturating_sub(MAX_EVENT_AGE_NANOS);
+        // The log dates its events with the current time, and all of the removed content precedes the first one.
+        if may_be_banner
+            && shared_timestamps.iter().all(|it| it.time < min_event_time)
+            && later_timestamps.iter().any(|it| it.time >= min_event_time)
+        {
+            return None;
+        }
         Some(match has_copied_time || has_dated_head(&shared) {
-            true if is_shorter => ContentMatch::Partial,
+            true if is_shorter || may_be_banner => ContentMatch::Partial,
             true => ContentMatch::Same,
             false => ContentMatch::Alike,
         })

@@ -5,9 +5,10 @@ use super::{Member, StreamFiles};
 use crate::access::GroupSet;
 use crate::names::{self, NameRank};
 use crate::pattern::{Component, Pattern};
-use crate::stamp::Stamp;
+use crate::stamp::{Stamp, get_birth_time};
 use foldhash::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 /// The named groups of the logs with one name.
@@ -54,7 +55,8 @@ pub(super) fn assign_archived_groups(patterns: &[Pattern], streams: &mut [Stream
         let has_live_file = stream.has_live_file();
         let directory_name = directory.file_name().unwrap_or_default();
         if newest.groups.is_exempt
-            || (has_live_file && !names::is_archive_directory(directory_name))
+            || (has_live_file
+                && (!names::is_archive_directory(directory_name) || is_linked_run_log(newest)))
         {
             continue;
         }
@@ -85,6 +87,17 @@ pub(super) fn assign_archived_groups(patterns: &[Pattern], streams: &mut [Stream
 /// The name of `directory`, or of the nearest one above it that is no date.
 fn find_undated_name(directory: &Path) -> Option<&OsStr> {
     (directory.iter().rev()).find(|name| !names::is_date_directory(name, true))
+}
+
+/// Whether `member` is named by a number alone, as a container's `0.log` is, is no copy, and has a second hard link. That name
+/// shows no log, and the link explains its change time.
+fn is_linked_run_log(member: &Member) -> bool {
+    let stem = member.real_path.file_stem().unwrap_or_default();
+    stem.as_encoded_bytes().iter().all(u8::is_ascii_digit)
+        && member.real_path.metadata().is_ok_and(|file| {
+            let modified = Stamp::read(&member.real_path).map_or(i64::MIN, |it| it.modified);
+            file.nlink() > 1 && get_birth_time(&file).is_none_or(|born| born <= modified)
+        })
 }
 
 /// A rename sets the change time, and a copy that keeps the modification time has a later one too.

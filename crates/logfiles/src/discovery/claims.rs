@@ -46,6 +46,11 @@ impl Claims {
         }
     }
 
+    /// Whether the sources that match the file at `real_path` have all of `groups`.
+    pub fn has_groups(&self, real_path: &Path, groups: &GroupSet) -> bool {
+        (self.0.get(real_path)).map_or(groups.is_empty(), |it| groups.is_subset(&it.matched))
+    }
+
     /// `selector` takes the file at `real_path` for a rotation of the stream at `stream_path`.
     pub fn add_rotation(
         &mut self,

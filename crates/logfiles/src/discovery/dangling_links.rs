@@ -4,6 +4,7 @@ use super::walk::{Selector, Walk};
 use crate::resolve::ResolvedPath;
 use foldhash::HashSet;
 use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -37,7 +38,7 @@ impl<'a> Walk<'a> {
 
     /// Makes a link a problem if its target ends in an empty directory, as at a mount point, or on a mount without logs, as in a
     /// container's image. Returns the targets that are exempt from that, because the agent has seen their deletion.
-    pub fn report_dangling_links(&mut self) -> BTreeSet<PathBuf> {
+    pub fn report_dangling_links(&mut self) -> BTreeSet<OsString> {
         let (links, previous) = (std::mem::take(&mut self.dangling_links), self.previous);
         let mut deleted_targets = BTreeSet::new();
         let table = self.mounts.table.clone();
@@ -60,8 +61,12 @@ impl<'a> Walk<'a> {
             let is_on_log_mount = log_mounts.iter().any(|it| Some(&**it) == mount_point)
                 || mount_point == table.find_mount_point(&link.parent);
             let is_empty = || (link.ancestor.read_dir()).is_ok_and(|mut it| it.next().is_none());
-            if was_listed || previous.deleted_link_targets.contains(&link.target) {
-                deleted_targets.insert(link.target);
+            if was_listed
+                || previous
+                    .deleted_link_targets
+                    .contains(link.target.as_os_str())
+            {
+                deleted_targets.insert(link.target.into());
             } else if !is_on_log_mount || is_empty() {
                 let cause = format!(
                     "it is a symlink to {}, which the agent does not see; mount that directory, or remove the link",

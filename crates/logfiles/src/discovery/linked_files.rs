@@ -36,6 +36,14 @@ pub(super) struct FileLocation {
     pub inode: u64,
 }
 
+/// A file that another user's symlink may not lead to.
+pub(super) struct DeniedFile<'a> {
+    selector: Selector<'a>,
+    path: PathBuf,
+    real_path: PathBuf,
+    error: io::Error,
+}
+
 impl<'a> Walk<'a> {
     /// The operator has chosen the symlinks in a pattern's `root`, whoever owns them.
     pub fn add_root(&mut self, selector: Selector<'a>, root: &Path) {
@@ -152,7 +160,7 @@ impl<'a> Walk<'a> {
         })
     }
 
-    /// Whether the symlinks of `link_owners` may lead to `member`. If not, it is a problem, unless a source already reads it.
+    /// Whether the symlinks of `link_owners` may lead to `member`. If not, it is a problem, unless a source reads it by another path.
     pub fn check_link_owners(
         &mut self,
         selector: Selector<'a>,
@@ -165,9 +173,25 @@ impl<'a> Walk<'a> {
             return true;
         };
         if !self.claimed_files.contains(&member.real_path) {
-            self.report_error(selector, &member.path, error);
+            self.denied_files.push(DeniedFile {
+                selector,
+                path: member.path.clone(),
+                real_path: member.real_path.clone(),
+                error,
+            });
         }
         false
+    }
+
+    /// Makes each denied file a problem, unless a later path has led to it, and it is in the group of the denied source.
+    pub fn report_denied_files(&mut self) {
+        for file in std::mem::take(&mut self.denied_files) {
+            if !self.claimed_files.contains(&file.real_path)
+                || !(self.claims).has_groups(&file.real_path, file.selector.groups)
+            {
+                self.report_error(file.selector, &file.path, file.error);
+            }
+        }
     }
 
     /// Adds the target of the symlink `name` in `parent`, and the rotated files beside the target, which have no link.

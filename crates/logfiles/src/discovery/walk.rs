@@ -6,7 +6,7 @@ use super::counted_files::find_counted_files;
 use super::dangling_links::DanglingLink;
 use super::directory::{Directory, Entry, NameParser, NumberedStem, ParsedNames, open_directory};
 use super::failures::Failures;
-use super::linked_files::Location;
+use super::linked_files::{DeniedFile, Location};
 use super::unmatched::RotationFilter;
 use super::{Discovery, MAX_FILE_COUNT, Member, StreamFiles, read_dependency};
 use crate::access::{Access, GroupSet};
@@ -138,10 +138,11 @@ pub(super) struct Walk<'a> {
     /// By the path that a source gives a directory. Each is resolved once.
     pub locations: HashMap<PathBuf, Rc<Location>>,
     pub dangling_links: Vec<DanglingLink<'a>>,
+    pub denied_files: Vec<DeniedFile<'a>>,
     directories: HashMap<PathBuf, Option<(Rc<Directory>, LinkOwners)>>,
     /// Real directories with the number of components left and whether the file component is `*`, which ends
-    /// symlink loops.
-    visited: HashSet<(PathBuf, usize, bool)>,
+    /// symlink loops. Each has the link owners of its visits, since fewer owners may lead to more files.
+    visited: HashMap<(PathBuf, usize, bool), Vec<LinkOwners>>,
 }
 
 impl<'a> Walk<'a> {
@@ -170,7 +171,8 @@ impl<'a> Walk<'a> {
             locations: HashMap::default(),
             dangling_links: Vec::new(),
             directories: HashMap::default(),
-            visited: HashSet::default(),
+            denied_files: Vec::new(),
+            visited: HashMap::default(),
         }
     }
 
@@ -213,9 +215,11 @@ impl<'a> Walk<'a> {
             selector.directories.len(),
             is_any,
         );
-        if !self.visited.insert(key) {
+        let earlier_owners = self.visited.entry(key).or_default();
+        if (earlier_owners.iter()).any(|it| it.is_subset(&visited.link_owners)) {
             return;
         }
+        earlier_owners.push(visited.link_owners.clone());
         let [component, rest @ ..] = selector.directories else {
             return self.select_files(selector, visited);
         };

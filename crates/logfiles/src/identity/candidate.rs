@@ -44,13 +44,13 @@ impl SourceRules {
     }
 }
 
-pub(super) struct Timestamp {
+pub(crate) struct Timestamp {
     /// Of its event in the text.
-    offset: u64,
+    pub offset: u64,
     /// In nanoseconds.
     pub time: i64,
     /// The event has a level or is a JSON object, unlike a banner with the date of a build.
-    is_record: bool,
+    pub is_record: bool,
 }
 
 /// Of each event in `text` with a timestamp that has a date.
@@ -74,17 +74,22 @@ pub(super) fn list_timestamps(format: &Format, text: &[u8], stamp: &Stamp) -> Ve
     timestamps
 }
 
-/// Whether the head alone shows events, and not only a banner with the time of a build.
-pub(crate) fn has_dated_head(file: &Fingerprint) -> bool {
+/// As the default format reads them.
+pub(crate) fn list_head_timestamps(file: &Fingerprint) -> Vec<Timestamp> {
     static FORMAT: LazyLock<Format> = LazyLock::new(|| {
         Format::new(&FormatConfig::default()).expect("the default format is valid")
     });
+    list_timestamps(&FORMAT, &file.head, &file.stamp)
+}
+
+/// Whether the head alone shows events, and not only a banner with the time of a build.
+pub(crate) fn has_dated_head(file: &Fingerprint) -> bool {
     let min_count = if file.head.len() == MARK_LENGTH && file.prefix_hash.is_some() {
         1
     } else {
         2
     };
-    list_timestamps(&FORMAT, &file.head, &file.stamp).len() >= min_count
+    list_head_timestamps(file).len() >= min_count
 }
 
 fn add_tolerance(times: RangeInclusive<i64>) -> RangeInclusive<i64> {

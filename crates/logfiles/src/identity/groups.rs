@@ -3,7 +3,7 @@
 use super::assignment::{Assignment, Draft};
 use super::ids::hash_start;
 use super::{Identity, has_dated_head};
-use crate::access::{GroupHistory, GroupSet, PathGroups};
+use crate::access::{ContentMatch, Doubts, GroupHistory, GroupSet, PathGroups};
 use crate::fingerprint::find_timed_line_end;
 use crate::mark::MARK_LENGTH;
 use foldhash::HashMap;
@@ -62,10 +62,12 @@ impl GroupInheritance<'_, '_> {
     fn inherit_from_removed(&mut self, drafts: &[(usize, &Draft<'_>)]) {
         let (assignment, files) = (self.assignment, self.assignment.files);
         let removed_contents = self.history.removed_contents.clone();
-        let new_files = (drafts.iter())
+        let new_files: Vec<_> = (drafts.iter())
             .filter(|(_, draft)| draft.predecessor.is_none() || self.is_extended(draft))
-            .map(|(index, draft)| (*index, &**files.files[draft.holder].file.fingerprint));
-        for (draft_index, removed) in removed_contents.find_candidates(new_files) {
+            .map(|(index, draft)| (*index, &**files.files[draft.holder].file.fingerprint))
+            .collect();
+        let mut head_doubts: HashMap<u64, Doubts> = HashMap::default();
+        for (draft_index, removed) in removed_contents.find_candidates(new_files.iter().copied()) {
             let (draft, id) = (&assignment.drafts[draft_index], self.ids[draft_index]);
             let file = files.files[draft.holder].file;
             let Some(head) = removed.find_shared_head(file.fingerprint) else {
@@ -89,7 +91,20 @@ impl GroupInheritance<'_, '_> {
                 && let Some(kind) = removed
                     .classify_file(file.fingerprint, |it| files.comparer.check_mark(file, it))
             {
-                Arc::make_mut(self.history).inherit_removed_groups(id, removed, kind);
+                if kind != ContentMatch::Same && file.fingerprint.head.len() < MARK_LENGTH {
+                    let doubts = head_doubts.entry(id).or_default();
+                    doubts.add_groups(&groups, kind == ContentMatch::Alike);
+                } else {
+                    Arc::make_mut(self.history).inherit_removed_groups(id, removed, kind);
+                }
+            }
+        }
+        // Only now: without its earlier doubts, a file would count as one that shows the bytes without the groups.
+        for id in new_files.iter().map(|it| self.ids[it.0]) {
+            if let Some(doubts) = head_doubts.remove(&id) {
+                Arc::make_mut(self.history).head_doubts.insert(id, doubts);
+            } else if self.history.head_doubts.contains_key(&id) {
+                Arc::make_mut(self.history).head_doubts.remove(&id);
             }
         }
     }

@@ -257,6 +257,65 @@ fn log_that_shares_only_a_banner_with_removed_content_needs_no_group() {
 }
 
 #[test]
+fn deleted_banner_gives_no_group_to_a_later_log_with_current_events() {
+    let event = format!("{} page served\n", jiff::Timestamp::now());
+    for banner in [
+        "Picked up JAVA_TOOL_OPTIONS: -Xmx1g\n",
+        "2020-05-01T10:00:00Z server build\n2020-05-02T10:00:00Z plugin build\n",
+    ] {
+        for (removed_lines, is_listed_early) in [(0..0, false), (0..0, true), (0..5, true)] {
+            let logs = LogDirectory::new();
+            let sources = ["pay/*.log partner", "web/*.log"];
+            logs.write(
+                "pay/a.log",
+                banner.to_owned() + &generate_lines(removed_lines),
+            );
+            logs.wait_for_settled_stamps();
+            open_catalog(&logs, &sources).list();
+            logs.remove("pay/a.log");
+            open_catalog(&logs, &sources).list();
+            logs.write("web/b.log", banner);
+            for _ in (0..2).filter(|_| is_listed_early) {
+                assert_views(&logs, &open_catalog(&logs, &sources), ["gap:", "gap:"]);
+            }
+            logs.append("web/b.log", &event);
+            assert_views(&logs, &open_catalog(&logs, &sources), ["", "web/b.log"]);
+        }
+    }
+}
+
+#[test]
+fn removed_content_that_returns_in_steps_with_later_lines_keeps_its_group() {
+    let event = format!("{} card declined\n", jiff::Timestamp::now());
+    for line in ["card declined\n", &event] {
+        let logs = LogDirectory::new();
+        logs.write("pay/a.log", line.repeat(2));
+        logs.wait_for_settled_stamps();
+        let catalog = open_catalog(&logs, &["pay/*.log partner", "archive/*"]);
+        catalog.list();
+        logs.remove("pay/a.log");
+        catalog.list();
+        for count in [1, 2, 3, 200] {
+            let length = fs::read(logs.get_path("archive/b.log")).map_or(0, |it| it.len());
+            match length {
+                0 => logs.write("archive/b.log", line),
+                _ => logs.append("archive/b.log", &line.repeat(count)[length..]),
+            }
+            assert_eq!(describe_view(&logs, &catalog, "default"), "gap:");
+        }
+    }
+}
+
+#[test]
+fn hard_linked_log_of_a_container_named_like_an_archive_needs_no_group() {
+    let logs = create_logs("pay/app/0.log web/backup/0.log");
+    logs.wait_for_settled_stamps();
+    fs::hard_link(logs.get_path("web/backup/0.log"), logs.get_path("../link")).unwrap();
+    let catalog = open_catalog(&logs, &["pay/*/*.log partner", "*/*/*.log"]);
+    assert_views(&logs, &catalog, ["pay/app/0.log", "web/backup/0.log"]);
+}
+
+#[test]
 fn numbered_file_needs_the_group_until_it_is_written_well_after_the_live_file_was_created() {
     for delay in [0, 1] {
         let logs = create_logs("a-1.log a.log");
@@ -268,6 +327,37 @@ fn numbered_file_needs_the_group_until_it_is_written_well_after_the_live_file_wa
         assert_views(&logs, &catalog, ["a.log gap:", "gap:"]);
         logs.mark_written_later("a-1.log");
         assert_views(&logs, &catalog, ["a.log", "a-1.log"]);
+    }
+}
+
+#[test]
+fn rotation_of_a_file_in_doubt_needs_the_group_until_an_ungrouped_log_is_written_at_its_path() {
+    for is_instance_log in [true, false] {
+        let logs = create_logs("a-1.log a.log");
+        logs.wait_for_settled_stamps();
+        let sources = ["a.log partner", "*.log"];
+        let describe_default_view =
+            || describe_view(&logs, &open_catalog(&logs, &sources), "default");
+        assert_eq!(describe_default_view(), "gap:");
+        logs.rename("a-1.log", "a-1.log.1");
+        logs.write("a-1.log", "");
+        assert_eq!(describe_default_view(), "gap:");
+        if is_instance_log {
+            logs.append("a-1.log", generate_lines(100..105));
+            logs.mark_written_later("a-1.log");
+        } else {
+            logs.rename("a.log", "a-1.log");
+            logs.write("a.log", generate_lines(100..105));
+        }
+        let expected = if is_instance_log {
+            "a-1.log a-1.log.1"
+        } else {
+            "gap:"
+        };
+        assert_eq!(
+            [describe_default_view(), describe_default_view()],
+            [expected; 2]
+        );
     }
 }
 

@@ -207,3 +207,39 @@ fn symlink_to_a_deleted_log_or_to_a_document_is_no_problem() {
         assert_content(&catalog, "");
     }
 }
+
+#[test]
+fn deleted_target_is_no_problem_after_a_restart() {
+    let logs = LogDirectory::new();
+    logs.create_symlink("latest.log", "jobs/1/out.log");
+    logs.write("jobs/1/out.log", generate_lines(0..3));
+    let list_logs = || crate::access::open_catalog(&logs, &["*.log"]).list();
+    assert_eq!(read_listing(&list_logs()), generate_lines(0..3));
+    fs::remove_dir_all(logs.get_path("jobs/1")).unwrap();
+    for _ in 0..3 {
+        assert!(list_logs().problems.is_empty());
+    }
+}
+
+#[test]
+fn denied_symlink_hides_no_file_that_another_path_may_lead_to() {
+    if !can_change_owners() {
+        return;
+    }
+    for (user_link, root_link, globs) in [
+        ("apps/a", "apps/b", &["apps/*/*.log"][..]),
+        ("apps/b", "apps/a", &["apps/*/*.log"]),
+        ("apps/a", "apps/b", &["apps/**/*.log"]),
+        ("apps/a", "other", &["apps/*/*.log", "volume/app.log"]),
+    ] {
+        let logs = LogDirectory::new();
+        logs.write("volume/app.log", generate_lines(0..3));
+        set_owner(&logs, "volume", WRITER_UID, 0o755);
+        set_owner(&logs, "volume/app.log", SERVICE_UID, 0o640);
+        create_owned_symlink(&logs, user_link, "volume", WRITER_UID);
+        create_owned_symlink(&logs, root_link, "volume", 0);
+        let listing = logs.open_glob_catalog(globs).list();
+        assert_eq!(read_listing(&listing), generate_lines(0..3), "{globs:?}");
+        assert!(listing.problems.is_empty(), "{globs:?}");
+    }
+}
