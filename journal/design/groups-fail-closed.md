@@ -15,7 +15,7 @@ An entry lasts much longer than its file, so a deleted log with only a banner wo
 That guard alone was not enough (2024, 2026): it needs such a file, and each new log with the banner got the doubt itself. So the shared bytes are also a banner if they hold no event,
 and the file, which is no copy by its times, continues them with current timestamps. An event has a level, is JSON, or is dated at most a day before the removed file's last write.
 A log is often listed before its first event, so the doubts of a head under 1 KiB are stored apart, and computed again when it grows.
-Dated lines that may be a banner never move a file out of its own group. At most it needs both, which is a gap.
+Dated lines under 64 KiB may be a banner even with levels, so they never move a newly written file out of its own group. At most it needs both, which is a gap.
 The price: a grouped log that had only such lines at its last listing, and returns with later events and new file times, loses its group, as one that was empty does.
 The content does not get its old ID back. That would be a new row of the identity table, and groups do not need it.
 

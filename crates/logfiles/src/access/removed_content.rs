@@ -118,13 +118,11 @@ impl RemovedContent {
         let (shared_timestamps, later_timestamps): (Vec<_>, Vec<_>) = list_head_timestamps(file)
             .into_iter()
             .partition(|it| it.offset < shared.head.len() as u64);
-        let may_be_banner = !is_copy
-            && own.prefix_hash.is_none()
-            && !shared_timestamps.iter().any(|it| it.is_record);
+        let may_be_banner = !is_copy && own.prefix_hash.is_none();
         let min_event_time = self.modified.saturating_sub(MAX_EVENT_AGE_NANOS);
         // The log dates its events with the current time, and all of the removed content precedes the first one.
         if may_be_banner
-            && shared_timestamps.iter().all(|it| it.time < min_event_time)
+            && (shared_timestamps.iter()).all(|it| !it.is_record && it.time < min_event_time)
             && later_timestamps.iter().any(|it| it.time >= min_event_time)
         {
             return None;

@@ -285,6 +285,22 @@ fn deleted_banner_gives_no_group_to_a_later_log_with_current_events() {
 }
 
 #[test]
+fn deleted_banner_with_levels_opens_no_later_log_to_its_group() {
+    for line_count in [2, 40] {
+        let banner = "2020-05-01T10:00:00Z INFO build of a plugin\n".repeat(line_count);
+        let logs = LogDirectory::new();
+        logs.write("pay/a.log", &banner);
+        logs.wait_for_settled_stamps();
+        let catalog = open_catalog(&logs, &["pay/*.log partner", "web/*.log"]);
+        catalog.list();
+        logs.remove("pay/a.log");
+        catalog.list();
+        logs.write("web/b.log", banner + &generate_lines(0..5));
+        assert_views(&logs, &catalog, ["gap:", "gap:"]);
+    }
+}
+
+#[test]
 fn removed_content_that_returns_in_steps_with_later_lines_keeps_its_group() {
     let event = format!("{} card declined\n", jiff::Timestamp::now());
     for line in ["card declined\n", &event] {
