@@ -25,6 +25,11 @@ The files that the node lacks, or has shorter, are a `deleted` gap. A missing fi
   stands for a missing one with the same first time, if it is at least as long. Any file with that time would not do, since two logs often start in one second.
 - A peer that is no longer chosen drops its list once that is 10 minutes older than the node's, so that it returns no files that retention has deleted long ago.
 
+- The first list had only present files, so a deletion a minute before the rebuild was forgotten (2061). One window for all deletions would join last month's retention with today's
+  deleted pod, and could not end when a volume returns. So the list has the newest 64 deleted files, which are compared like the others.
+- A restored snapshot has the creation time of its state (2062). Returning the list at every start would report the files of a removed source. So the state has the time of its last
+  list, which is stored before it is sent, and a peer returns a later one.
+
 ## Costs and limits
 
 One listing and one small write every 30 s, and about 30 bytes for each file in three pings. Neither was measured on a fleet. The gap has no path or group, so no filter rules it out.

@@ -226,6 +226,11 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
         Vec::new()
     }
 
+    /// The logs of [`Self::list_deleted_content`] for all times, each with the time that is lost and without a path.
+    fn list_deleted_files(&self) -> Vec<SnapshotFile> {
+        Vec::new()
+    }
+
     /// Whether the node is known to have events before or after `window`, without reading any.
     fn has_events_outside(&self, _window: Window) -> bool {
         false
@@ -363,6 +368,8 @@ pub struct SnapshotFile {
     pub is_settled: bool,
     /// The times of its events, as far as they are known.
     pub window: Window,
+    /// Its first timestamp, if that is near its start.
+    pub first_time: Option<Micros>,
     /// Some call has matched one of its events.
     pub has_matches: bool,
 }

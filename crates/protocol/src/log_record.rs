@@ -15,8 +15,10 @@ pub struct LogRecord {
     pub files: Vec<RecordedFile>,
     /// The start of the files that a limit has left out of `files`.
     pub omitted_since: Option<Micros>,
-    /// What the node has lost together with earlier states.
+    /// What the node has lost and no entry of `deleted_files` describes.
     pub lost_window: Option<Window>,
+    /// The newest files that the node knows to have lost.
+    pub deleted_files: Vec<RecordedFile>,
 }
 tag_struct!(LogRecord {
     1: state_time,
@@ -24,6 +26,7 @@ tag_struct!(LogRecord {
     3: files,
     4: omitted_since,
     5: lost_window,
+    6: deleted_files,
 });
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,11 +36,14 @@ pub struct RecordedFile {
     pub length: Option<u64>,
     /// It has no end for the newest file of a stream.
     pub window: Window,
+    /// Its first timestamp, if that is known.
+    pub first_time: Option<Micros>,
 }
 tag_struct!(RecordedFile {
     1: generation,
     2: length,
     3: window,
+    4: first_time,
 });
 
 /// A part of each ping.
@@ -51,12 +57,16 @@ pub struct LogRecordUpdate {
     pub record_time: Option<Micros>,
     /// That record, if the receiver is to keep it and does not have it.
     pub record: Option<LogRecord>,
+    /// From the last record that the sender's state knew until the agent's start. A record of this time shows that the
+    /// state was restored from a snapshot.
+    pub unknown_window: Option<Window>,
 }
 tag_struct!(LogRecordUpdate {
     1: state_time,
     2: restored_time,
     3: record_time,
     4: record,
+    5: unknown_window,
 });
 
 /// A part of each pong.
@@ -64,7 +74,7 @@ tag_struct!(LogRecordUpdate {
 pub struct LogRecordReply {
     /// The [`LogRecord::time`] of what the sender keeps for the receiver.
     pub kept_time: Option<Micros>,
-    /// That record, if it is of an earlier state and the receiver has not stored it.
+    /// That record, if it is of an earlier state or of [`LogRecordUpdate::unknown_window`], and the receiver has not stored it.
     pub earlier_record: Option<LogRecord>,
 }
 tag_struct!(LogRecordReply {

@@ -160,6 +160,10 @@ impl Snapshot for NodeSnapshot {
         (self.deletions).list_content(window, filters, node, &self.files, scan_cache)
     }
 
+    fn list_deleted_files(&self) -> Vec<SnapshotFile> {
+        self.deletions.list_files(&self.files)
+    }
+
     fn has_events_outside(&self, window: Window) -> bool {
         let is_outside = |file: &LogFile| {
             let known = file.get_known_window(&self.shared.scan_cache);

@@ -16,9 +16,9 @@ const MAX_NAMED_CONTENT_COUNT: usize = 16;
 
 impl Leaf {
     pub fn report_deleted_logs(&self, report: &mut LeafReport) {
-        let lost_window = self.resources.find_lost_window();
-        self.report_deleted_content(report, lost_window);
-        self.report_deleted_times(report, lost_window);
+        let lost_windows = self.resources.list_lost_windows();
+        self.report_deleted_content(report, &lost_windows);
+        self.report_deleted_times(report, &lost_windows);
         // The coordinator tells by its start whether a stream with deleted content remains.
         let deleted = &report.deleted;
         let has_deleted_content =
@@ -27,8 +27,8 @@ impl Leaf {
     }
 
     /// A hole that can change the count is a gap of the store's report, which a coordinator of any release understands.
-    /// `lost_window` is the time of the logs that were lost with an earlier state.
-    fn report_deleted_content(&self, report: &mut LeafReport, lost_window: Option<Window>) {
+    /// `lost_windows` are the times of the logs that were lost with an earlier state.
+    fn report_deleted_content(&self, report: &mut LeafReport, lost_windows: &[Window]) {
         let has_timelines = matches!(
             self.request.operation,
             Operation::Traces { .. } | Operation::Trace { .. }
@@ -46,8 +46,8 @@ impl Leaf {
         };
         let filters = self.list_counted_filters();
         let mut contents = self.get_snapshot().list_deleted_content(window, &filters);
-        let lost_window = lost_window.filter(|lost| lost.overlaps(window));
-        contents.extend(lost_window.map(|lost| DeletedContent {
+        let lost_windows = lost_windows.iter().filter(|lost| lost.overlaps(window));
+        contents.extend(lost_windows.map(|lost| DeletedContent {
             window: lost.intersect(window),
             path: None,
             is_hole: false,
@@ -88,7 +88,7 @@ impl Leaf {
     }
 
     /// Adds the time of each deleted log to `report`, with the margin on both sides for the trace's other steps.
-    fn report_deleted_times(&self, report: &mut LeafReport, lost_window: Option<Window>) {
+    fn report_deleted_times(&self, report: &mut LeafReport, lost_windows: &[Window]) {
         let Some(pattern) = self.statement.get_pattern() else {
             return;
         };
@@ -104,7 +104,7 @@ impl Leaf {
                 .get_snapshot()
                 .list_deleted_windows(filters)
                 .into_iter())
-            .chain(lost_window)
+            .chain(lost_windows.iter().copied())
             .filter(|window| window.overlaps(searched_window))
             .map(|window| window.widen(options.margin, options.margin.max(options.lookback)));
             normalize_times(windows.chain(unrecorded_window).collect())

@@ -269,6 +269,7 @@ mod tests {
             length: Some(10),
             is_settled: true,
             window: Window::at(index.into()),
+            first_time: None,
             has_matches: false,
         });
         let digest = compute_digest([&files[1], &files[3]]);

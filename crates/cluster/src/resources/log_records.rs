@@ -1,7 +1,7 @@
 //! The list of this node's files that a few peers keep, and the lists that this node keeps for them.
 //!
-//! A node that has lost its state cannot tell a rebuild from a first start. Its peers return the last list of the earlier
-//! state, and the times of the files that it now lacks are a `deleted` gap.
+//! A node that has lost its state cannot tell a rebuild from a first start, or a restored snapshot from a restart. Its peers
+//! return the last list that its state does not know, and the times of the files that it now lacks are a `deleted` gap.
 
 use crate::state_file::{decode_state_file, encode_state_file};
 use insitu_model::store::SnapshotFile;
@@ -16,18 +16,26 @@ use std::collections::{BTreeMap, HashMap};
 pub(crate) const FILE_PATH: &str = "files/log-records-v1";
 /// A record has the newest files.
 const MAX_FILE_COUNT: usize = 256;
+/// And the newest deleted ones. The older ones become one time window.
+const MAX_DELETED_FILE_COUNT: usize = 64;
 /// Of the peers that answer, this many get the record.
 const KEEPER_COUNT: usize = 3;
 /// A peer without a pong for this long is replaced as a keeper.
 const KEEPER_TIMEOUT: Micros = MINUTE;
 /// An unchanged record gets a new time this often. A peer drops one that is older than two such periods.
 const RENEWAL_PERIOD: Micros = 5 * MINUTE;
+/// If the state has had no new record for this long, as on a full disk, the peers get one that is not stored.
+const MAX_SAVE_WAIT: Micros = 2 * RENEWAL_PERIOD;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct SavedRecords {
     state_time: Micros,
     /// See [`LogRecordUpdate::restored_time`].
     restored_time: Option<Micros>,
+    /// The [`LogRecord::time`] of the node's own last record.
+    record_time: Option<Micros>,
+    /// The [`LogRecord::deleted_files`] of earlier states that no listing has had since.
+    deleted_files: Vec<RecordedFile>,
     /// The files of earlier states that no listing has had since. One may return, as with a volume that is mounted late.
     missing_files: Vec<RecordedFile>,
     /// See [`LogRecord::omitted_since`]. Those files are taken to be lost with any other.
@@ -44,6 +52,8 @@ pub(crate) struct LogRecords {
     /// As the state directory has them.
     saved: Option<SavedRecords>,
     own_record: Option<LogRecord>,
+    /// See [`LogRecordUpdate::unknown_window`].
+    unknown_window: Window,
     /// The state directory had no records at the agent's start.
     pub is_new: bool,
     /// `missing_files` has files that no listing has been compared with.
@@ -64,6 +74,11 @@ impl LogRecords {
             node: node.to_owned(),
             needs_listing: false,
             is_new: saved.is_none(),
+            unknown_window: Window {
+                since: (records.record_time)
+                    .map_or(records.state_time, |time| time.saturating_add(1)),
+                until: now,
+            },
             records,
             saved,
             own_record: None,
@@ -71,82 +86,125 @@ impl LogRecords {
         }
     }
 
-    /// The time of the logs that the node has lost together with an earlier state.
-    pub fn get_lost_window(&self) -> Option<Window> {
+    /// The times of the logs that the node has lost before or together with an earlier state.
+    pub fn list_lost_windows(&self) -> Vec<Window> {
         let files = self.records.missing_files.iter();
         let windows = files.map(|file| widen_window(file.window, self.records.omitted_since));
-        windows
-            .chain(self.records.lost_window)
-            .reduce(Window::unite)
+        let deleted_windows = self.records.deleted_files.iter().map(|file| file.window);
+        Vec::from_iter(
+            windows
+                .chain(deleted_windows)
+                .chain(self.records.lost_window),
+        )
     }
 
-    /// Takes a listing of all files, in which those of a stream are adjacent and the oldest is first.
-    pub fn set_files(&mut self, files: &[SnapshotFile], now: Micros) {
+    /// Takes a listing of all files, in which those of a stream are adjacent and the oldest is first. `deleted_files`
+    /// are those that the store has lost.
+    pub fn set_files(
+        &mut self,
+        files: &[SnapshotFile],
+        deleted_files: &[SnapshotFile],
+        now: Micros,
+    ) {
         self.remove_present_files(files);
-        let describe_file = |(index, file): (usize, &SnapshotFile)| {
+        let describe_present_file = |(index, file): (usize, &SnapshotFile)| {
             let next = (files.get(index + 1)).filter(|it| it.stream_index == file.stream_index);
             let until = next.map_or(Micros::MAX, |next| next.window.since.max(file.window.until));
             RecordedFile {
-                generation: file.generation,
-                length: file.length,
                 window: Window {
                     until,
                     ..file.window
                 },
+                ..describe_file(file)
             }
         };
-        let mut files = Vec::from_iter(files.iter().enumerate().map(describe_file));
+        let mut files = Vec::from_iter(files.iter().enumerate().map(describe_present_file));
         files.sort_by_key(|file| Reverse((file.window.until, file.window.since)));
         let omitted_files = files.drain(MAX_FILE_COUNT.min(files.len())..);
         let omitted_since = omitted_files.map(|file| file.window.since).min();
         files.shrink_to_fit();
+        let (deleted_files, lost_window) = self.list_losses(deleted_files);
         let mut record = LogRecord {
             state_time: self.records.state_time,
             time: self.own_record.as_ref().map_or(now, |record| record.time),
             files,
             omitted_since,
-            lost_window: self.get_lost_window(),
+            lost_window,
+            deleted_files,
         };
         if self.own_record.as_ref() != Some(&record) || now - record.time >= RENEWAL_PERIOD {
             record.time = now;
         }
+        self.records.record_time = Some(record.time);
         self.own_record = Some(record);
+    }
+
+    /// The files that the store or an earlier state has lost, and the time of those that exceed the limit or cannot return.
+    fn list_losses(&self, deleted_files: &[SnapshotFile]) -> (Vec<RecordedFile>, Option<Window>) {
+        let records = &self.records;
+        let missing_files = records.missing_files.iter().map(|file| RecordedFile {
+            window: widen_window(file.window, records.omitted_since),
+            ..*file
+        });
+        let files = deleted_files.iter().map(describe_file).chain(missing_files);
+        let mut files = Vec::from_iter(files.chain(records.deleted_files.iter().copied()));
+        files.sort_by_key(|file| Reverse((file.window.until, file.window.since)));
+        let oldest_files = files.split_off(MAX_DELETED_FILE_COUNT.min(files.len()));
+        let windows = oldest_files.iter().map(|file| file.window);
+        files.shrink_to_fit();
+        (
+            files,
+            windows.chain(records.lost_window).reduce(Window::unite),
+        )
     }
 
     fn remove_present_files(&mut self, files: &[SnapshotFile]) {
         let is_first_comparison = std::mem::take(&mut self.needs_listing);
         let SavedRecords {
             missing_files,
+            deleted_files,
             lost_window,
             omitted_since,
             ..
         } = &mut self.records;
-        if missing_files.is_empty() {
+        if missing_files.is_empty() && deleted_files.is_empty() {
             return;
         }
-        let mut files = HashMap::<u64, _>::from_iter(files.iter().map(|it| (it.generation, it)));
-        missing_files.retain(|missing| {
-            let Some(file) = files.remove(&missing.generation) else {
-                return true;
-            };
-            // It has the start of the earlier file, as an image's log does, and will grow with other lines.
-            if file.length.is_some() && file.length < missing.length {
-                *lost_window =
-                    unite_windows(*lost_window, widen_window(missing.window, *omitted_since));
-            }
-            false
-        });
+        let files = HashMap::<u64, _>::from_iter(files.iter().map(|it| (it.generation, it)));
+        let mut new_files = files.clone();
+        for (lost_files, since) in [
+            (&mut *missing_files, *omitted_since),
+            (&mut *deleted_files, None),
+        ] {
+            lost_files.retain(|missing| {
+                let Some(file) = files.get(&missing.generation) else {
+                    return true;
+                };
+                new_files.remove(&missing.generation);
+                // It has the start of the earlier file, as an image's log does, and will grow with other lines.
+                let is_shorter = file.length.is_some() && file.length < missing.length;
+                // It has only the same banner.
+                let is_other_file =
+                    (file.first_time.zip(missing.first_time)).is_some_and(|(new, old)| new != old);
+                if is_shorter || is_other_file {
+                    *lost_window = unite_windows(*lost_window, widen_window(missing.window, since));
+                }
+                false
+            });
+        }
         // Without the state, a file that was moved to another stream has a new generation. Only now is it known which of
         // the files were not in the record.
-        let mut new_files = Vec::from_iter(files.into_values().filter(|_| is_first_comparison));
-        missing_files.retain(|missing| {
-            let is_moved = |file: &&SnapshotFile| {
-                file.window.since == missing.window.since
-                    && (file.length.is_none() || file.length >= missing.length)
-            };
-            let index = new_files.iter().position(is_moved);
-            index.map(|index| new_files.swap_remove(index)).is_none()
-        });
+        let mut new_files = Vec::from_iter(new_files.into_values().filter(|_| is_first_comparison));
+        for lost_files in [missing_files, deleted_files] {
+            lost_files.retain(|missing| {
+                let is_moved = |file: &&SnapshotFile| {
+                    file.window.since == missing.window.since
+                        && (file.length.is_none() || file.length >= missing.length)
+                };
+                let index = new_files.iter().position(is_moved);
+                index.map(|index| new_files.swap_remove(index)).is_none()
+            });
+        }
     }
 
     pub fn build_update(&self, peer: &str, now: Micros) -> LogRecordUpdate {
@@ -163,14 +221,23 @@ impl LogRecords {
         };
         let record_time = self.own_record.as_ref().map(|record| record.time);
         let is_outdated = (self.replies.get(peer)).is_some_and(|(_, kept)| *kept != record_time);
+        // After a crash, a record that only the peers know would look like a restored snapshot.
+        let awaits_save = self.saved.as_ref().is_some_and(|saved| {
+            let last_time = saved
+                .record_time
+                .unwrap_or(Micros::MIN)
+                .max(self.unknown_window.until);
+            saved.record_time != record_time && now - last_time < MAX_SAVE_WAIT
+        });
         LogRecordUpdate {
             state_time: self.records.state_time,
             // The peer may replace the earlier record only once a crash cannot lose it.
             restored_time: self.saved.as_ref().and_then(|saved| saved.restored_time),
             record_time,
-            record: (is_outdated && is_keeper())
+            record: (is_outdated && !awaits_save && is_keeper())
                 .then(|| self.own_record.clone())
                 .flatten(),
+            unknown_window: Some(self.unknown_window).filter(|window| window.since < window.until),
         }
     }
 
@@ -190,9 +257,22 @@ impl LogRecords {
         if let Some(window) = record.lost_window {
             records.lost_window = unite_windows(records.lost_window, window);
         }
+        for file in record
+            .deleted_files
+            .into_iter()
+            .take(MAX_DELETED_FILE_COUNT)
+        {
+            if !records.deleted_files.contains(&file) {
+                records.deleted_files.push(file);
+            }
+        }
+        let loss_time = match record.state_time < records.state_time {
+            true => records.state_time,
+            false => self.unknown_window.until,
+        };
         for mut file in record.files.into_iter().take(MAX_FILE_COUNT) {
             let Window { since, until } = &mut file.window;
-            *until = (*until).min(records.state_time.max(since.saturating_add(1)));
+            *until = (*until).min(loss_time.max(since.saturating_add(1)));
             (records.missing_files).retain(|it| it.generation != file.generation);
             records.missing_files.push(file);
         }
@@ -215,7 +295,9 @@ impl LogRecords {
             kept.filter(|(known, _)| known.zip(enrolled).is_none_or(|(old, new)| old == new));
         let kept = kept.map(|(_, record)| record);
         let earlier_record = kept.clone().filter(|record| {
-            record.state_time < update.state_time && Some(record.time) > update.restored_time
+            let is_unknown = record.state_time < update.state_time
+                || (update.unknown_window).is_some_and(|window| window.contains(record.time));
+            is_unknown && Some(record.time) > update.restored_time
         });
         let is_current = |record: &LogRecord| {
             let age = update
@@ -223,9 +305,10 @@ impl LogRecords {
                 .map_or(0, |time| time.saturating_sub(record.time));
             record.state_time >= update.state_time && age <= 2 * RENEWAL_PERIOD
         };
-        let new_record = update
-            .record
-            .filter(|record| record.files.len() <= MAX_FILE_COUNT);
+        let new_record = update.record.filter(|record| {
+            record.files.len() <= MAX_FILE_COUNT
+                && record.deleted_files.len() <= MAX_DELETED_FILE_COUNT
+        });
         let record = (earlier_record.clone().or(new_record)).or(kept.filter(is_current));
         let kept_time = record.as_ref().map(|record| record.time);
         kept_records.extend(record.map(|record| (peer.to_owned(), (enrolled, record))));
@@ -256,6 +339,15 @@ impl LogRecords {
 }
 
 pub(crate) struct SavedState(SavedRecords);
+
+fn describe_file(file: &SnapshotFile) -> RecordedFile {
+    RecordedFile {
+        generation: file.generation,
+        length: file.length,
+        window: file.window,
+        first_time: file.first_time,
+    }
+}
 
 fn widen_window(window: Window, since: Option<Micros>) -> Window {
     Window {

@@ -255,18 +255,21 @@ impl Resources {
     /// Gives `log_records` a new listing. It blocks like a call to the store.
     pub fn list_recorded_files(&self) {
         if let Some(records) = &self.log_records {
-            let files = (self.store.open_unchecked_snapshot(Arc::default()).0).list_files();
-            records.lock().set_files(&files, self.runtime.get_time());
+            let snapshot = self.store.open_unchecked_snapshot(Arc::default()).0;
+            let (files, deleted_files) = (snapshot.list_files(), snapshot.list_deleted_files());
+            (records.lock()).set_files(&files, &deleted_files, self.runtime.get_time());
         }
     }
 
-    /// See [`LogRecords::get_lost_window`]. It may block like a call to the store.
-    pub fn find_lost_window(&self) -> Option<Window> {
-        let records = self.log_records.as_ref()?;
+    /// See [`LogRecords::list_lost_windows`]. It may block like a call to the store.
+    pub fn list_lost_windows(&self) -> Vec<Window> {
+        let Some(records) = &self.log_records else {
+            return Vec::new();
+        };
         if records.lock().needs_listing {
             self.list_recorded_files();
         }
-        records.lock().get_lost_window()
+        records.lock().list_lost_windows()
     }
 
     pub fn list_own_services(&self) -> Vec<String> {

@@ -10,6 +10,7 @@ use insitu_model::record::{Certainty, Line, Record, Status, Summary, Trace};
 use insitu_model::request::{Operation, Options, Request};
 use insitu_protocol::statement::Statement;
 use insitu_protocol::timelines::is_unpaired;
+use insitu_query::ids::is_unpaired_request;
 use insitu_query::time::{Window, to_timestamp};
 use jiff::ZonedDateTime;
 use std::collections::{BTreeMap, BTreeSet};
@@ -54,8 +55,10 @@ pub(crate) struct Observation {
 struct MatchSample {
     /// Those with an event that decides a match.
     nodes: BTreeSet<String>,
-    /// A match may be a part of a trace whose pair of IDs is lost.
-    has_unpaired_match: bool,
+    /// The services of each `possible` match that may be a part of a trace whose pair of IDs is lost.
+    unpaired_services: Vec<BTreeSet<String>>,
+    /// For each other match, the services with a line that has both its trace ID and a request ID.
+    pairing_services: Vec<BTreeSet<String>>,
 }
 
 /// The error says why the query has no result.
@@ -88,8 +91,10 @@ pub(super) async fn observe_query(
     if query.is_pattern && (may_fire || has_high_count && may_have_false_matches && !is_refutable) {
         sample = sample_matches(client, &request, &statement, &observation).await;
     }
-    let may_be_unpaired = sample.as_ref().is_none_or(|it| it.has_unpaired_match);
-    if may_have_false_matches && (is_refutable || may_be_unpaired) {
+    let max_duplicate_count = (sample.as_ref()).map_or(u64::MAX, |sample| {
+        sample.compute_max_duplicate_count(summary.count.total)
+    });
+    if may_have_false_matches && (is_refutable || max_duplicate_count > 0) {
         let mut certain_counts = Counts::from([(Group::new(), bounds.min)]);
         if !observation.group_names.is_empty() {
             let mut certain_request = request.clone();
@@ -103,7 +108,8 @@ pub(super) async fn observe_query(
             *count = match is_refutable {
                 true => certain_count,
                 // Each unpaired match is a request of its own, but may be one of the certain matches.
-                false => certain_count.max(count.saturating_sub(certain_count)),
+                false => (certain_count.max(count.saturating_sub(certain_count)))
+                    .max(count.saturating_sub(max_duplicate_count)),
             };
         }
         observation.total = observation.min_counts.values().sum();
@@ -247,10 +253,40 @@ async fn sample_matches(
 }
 
 impl MatchSample {
+    /// How many of the `total` matches may be a second part of another one. A service that logs the pair of a trace's
+    /// request itself would have done so for a further request of that trace.
+    fn compute_max_duplicate_count(&self, total: u64) -> u64 {
+        let may_have_duplicate = |pairing: &&BTreeSet<String>| {
+            (self.unpaired_services.iter()).any(|unpaired| unpaired.is_disjoint(pairing))
+        };
+        let (unpaired_count, paired_count) =
+            (self.unpaired_services.len(), self.pairing_services.len());
+        let candidate_count = self
+            .pairing_services
+            .iter()
+            .filter(may_have_duplicate)
+            .count();
+        if unpaired_count == 0 || paired_count > 0 && candidate_count == 0 {
+            return 0;
+        }
+        let unsampled_count = total.saturating_sub((unpaired_count + paired_count) as u64);
+        unpaired_count.min(candidate_count) as u64 + unsampled_count
+    }
+
     fn add_trace(&mut self, trace: &Trace, statement: &Statement) {
         let events = || trace.events.iter();
-        self.has_unpaired_match |=
-            trace.certainty == Certainty::Possible && events().any(is_unpaired);
+        let get_service = |line: &Line| line.content.get_service().to_owned();
+        if trace.certainty == Certainty::Possible && events().any(is_unpaired) {
+            (self.unpaired_services).push(events().map(get_service).collect());
+        } else {
+            let has_pair = |line: &&Line| {
+                line.ids.as_deref().is_some_and(|ids| {
+                    ids.trace.is_some()
+                        && (ids.others.iter()).any(|(id, _)| is_unpaired_request(id.rank))
+                })
+            };
+            (self.pairing_services).push(events().filter(has_pair).map(get_service).collect());
+        }
         let has_linked_step = events().any(|it| it.steps != 0 && it.get_trace_name().is_none());
         let is_pair = |line: &Line| {
             let count_ids = |ids: &insitu_model::record::LineIds| {

@@ -142,3 +142,66 @@ fn convert_event(event: &Line, trace_start: Micros) -> Value {
 fn create_tag(key: &str, value: impl Serialize) -> Value {
     json!({ "key": key, "type": "string", "value": value })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use insitu_model::coverage::Coverage;
+    use insitu_model::record::Certainty;
+    use insitu_query::time::Window;
+
+    #[test]
+    fn the_root_span_names_the_access_groups_of_a_limited_user() {
+        let summary = Summary {
+            revision: 1,
+            is_final: true,
+            status: Status::Complete,
+            reason: None,
+            retry_after_ms: None,
+            count: Default::default(),
+            returned: 1,
+            notices: Vec::new(),
+            step_counts: Vec::new(),
+            first_seen: None,
+            groups: Some(vec!["web".into()]),
+            coverage: Coverage {
+                window: Window::ALL,
+                timeline_window: None,
+                nodes: Vec::new(),
+                expired_window: None,
+            },
+            stats: Default::default(),
+            plan: None,
+            files: Vec::new(),
+        };
+        let span = Span {
+            span_id: None,
+            parent_span_id: None,
+            service: "shop".into(),
+            node: "web-1".into(),
+            depth: 0,
+            start: 0,
+            end: 1,
+            is_inferred: false,
+            offset: 0,
+            duration: Some(1),
+            correction: None,
+        };
+        let trace = Trace {
+            trace_id: "1".repeat(32),
+            certainty: Certainty::Certain,
+            reason: None,
+            match_time: 0,
+            is_truncated: false,
+            is_whole: false,
+            spans: vec![span],
+            events: Vec::new(),
+        };
+        let root = &convert_trace(&trace, &summary)["spans"][0];
+        let mut tags = root["tags"].as_array().unwrap().iter();
+        let coverage = tags.find(|tag| tag["key"] == "insitu.coverage").unwrap();
+        let warning = root["warnings"].as_array().unwrap().last().unwrap();
+        assert_eq!(warning, "only the access groups web");
+        assert!((coverage["value"].as_str().unwrap()).ends_with("only the access groups web"));
+    }
+}

@@ -2,6 +2,7 @@
 
 Ten failed requests have a trace ID, and ten others only a request ID. The node that fails has none of their events, and
 is within `min_coverage`. The control leaves it running. With `--deleted-log`, its log is deleted instead.
+With `--two-services`, the requests without a trace ID are those of another service.
 """
 
 import os
@@ -21,7 +22,8 @@ def check_behaviour(is_control):
                 "request_id": f"req-7f3a9c{index:04d}e1b2",
                 **({"trace_id": format_trace_id(index)} if index % 2 else {}),
             }
-            cluster.append_log("gateway", format_event(now - 200 + index, "failed", "error", service="gateway", **ids))
+            node = "payment" if "--two-services" in sys.argv and "trace_id" not in ids else "gateway"
+            cluster.append_log(node, format_event(now - 200 + index, "failed", "error", service=node, **ids))
         cluster.append_log("other", format_event(now - 600, "stopping", service="other"))
         cluster.start_agents()
         if not is_control and "--deleted-log" in sys.argv:
@@ -29,7 +31,7 @@ def check_behaviour(is_control):
             time.sleep(3)
         elif not is_control:
             cluster.kill_agent("other")
-        pattern = "{service:gateway level:error}"
+        pattern = "{level:error}" if "--two-services" in sys.argv else "{service:gateway level:error}"
         rule = format_rule("failures", f"traces = '{pattern}'", "count > 15", 'every = "1s", min_coverage = "50%"')
         cluster.start_server("--rules", cluster.write_rules(rule))
         state = cluster.wait_for_evaluation("failures")

@@ -7,6 +7,8 @@ struct Fleet {
     nodes: Vec<LogRecords>,
     state_files: Vec<Vec<u8>>,
     files: Vec<SnapshotFile>,
+    /// The store's record of its deletions, which is lost with the state.
+    deleted_files: Vec<SnapshotFile>,
     now: Micros,
 }
 
@@ -17,6 +19,7 @@ impl Fleet {
             nodes: (0..node_count).map(create_node).collect(),
             state_files: vec![Vec::new(); node_count],
             files: Vec::new(),
+            deleted_files: Vec::new(),
             now: HOUR,
         }
     }
@@ -30,6 +33,7 @@ impl Fleet {
             length: Some(100),
             is_settled: true,
             window: Window::at(self.now),
+            first_time: Some(self.now),
             has_matches: false,
         });
         self.files.sort_by_key(|file| file.stream_index);
@@ -38,13 +42,13 @@ impl Fleet {
     /// Node 0 lists its files and pings each peer, and all save their state.
     fn run_round(&mut self) {
         self.now += 15 * SECOND;
-        self.nodes[0].set_files(&self.files, self.now);
+        self.nodes[0].set_files(&self.files, &self.deleted_files, self.now);
         for peer in 1..self.nodes.len() {
             let update = self.nodes[0].build_update(&peer.to_string(), self.now);
             let reply = self.nodes[peer].answer_update(("0", None), update);
             self.nodes[0].accept_reply(&peer.to_string(), reply, self.now);
         }
-        self.nodes[0].set_files(&self.files, self.now);
+        self.nodes[0].set_files(&self.files, &self.deleted_files, self.now);
         for (node, file) in self.nodes.iter_mut().zip(&mut self.state_files) {
             if let Some((bytes, state)) = node.encode_changes() {
                 *file = bytes;
@@ -53,10 +57,16 @@ impl Fleet {
         }
     }
 
+    fn get_lost_window(&self) -> Option<Window> {
+        let windows = self.nodes[0].list_lost_windows();
+        windows.into_iter().reduce(Window::unite)
+    }
+
     fn restart(&mut self, node: usize, has_state: bool) {
         self.now += SECOND;
         if !has_state {
             self.state_files[node].clear();
+            self.deleted_files.retain(|_| node != 0);
         }
         self.nodes[node] = LogRecords::new(&node.to_string(), &self.state_files[node], self.now);
     }
@@ -98,7 +108,7 @@ fn the_lost_window_has_exactly_the_histories_that_lost_a_file_with_the_state() {
                 _ => {}
             }
             fleet.run_round();
-            let window = fleet.nodes[0].get_lost_window();
+            let window = fleet.get_lost_window();
             assert_eq!(window.is_some(), !lost_times.is_empty(), "seed {seed}");
             let is_covered = |time: &Micros| window.is_some_and(|window| window.contains(*time));
             assert!(lost_times.iter().all(is_covered), "seed {seed}");
@@ -118,10 +128,10 @@ fn a_file_that_returns_is_no_loss() {
         ..files[0].window
     };
     fleet.run_round();
-    assert_eq!(fleet.nodes[0].get_lost_window(), Some(window));
+    assert_eq!(fleet.get_lost_window(), Some(window));
     fleet.files = files;
     fleet.run_round();
-    assert_eq!(fleet.nodes[0].get_lost_window(), None);
+    assert_eq!(fleet.get_lost_window(), None);
 }
 
 #[test]
@@ -133,7 +143,7 @@ fn a_file_with_the_same_first_time_hides_no_loss() {
     fleet.files.pop();
     fleet.restart(0, false);
     (0..2).for_each(|_| fleet.run_round());
-    assert!(fleet.nodes[0].get_lost_window().is_some());
+    assert!(fleet.get_lost_window().is_some());
 }
 
 #[test]
@@ -150,10 +160,74 @@ fn only_a_few_peers_keep_a_record_of_limited_size() {
     let oldest_time = std::mem::take(&mut fleet.files)[0].window.since;
     fleet.restart(0, false);
     fleet.run_round();
-    assert!(
-        fleet.nodes[0]
-            .get_lost_window()
-            .unwrap()
-            .contains(oldest_time)
-    );
+    assert!(fleet.get_lost_window().unwrap().contains(oldest_time));
+}
+
+#[test]
+fn a_deletion_survives_each_loss_of_the_state_until_its_file_returns() {
+    let mut fleet = Fleet::new(2);
+    (0..3).for_each(|_| fleet.add_file(0));
+    let files = fleet.files.clone();
+    fleet.deleted_files = vec![fleet.files.remove(2), fleet.files.remove(0)];
+    for _ in 0..2 {
+        (0..3).for_each(|_| fleet.run_round());
+        fleet.restart(0, false);
+        fleet.run_round();
+        assert_eq!(
+            fleet.nodes[0].list_lost_windows(),
+            [files[2].window, files[0].window]
+        );
+    }
+    fleet.files = files;
+    fleet.run_round();
+    assert_eq!(fleet.get_lost_window(), None);
+}
+
+#[test]
+fn deletions_past_the_limit_remain_lost() {
+    let mut fleet = Fleet::new(2);
+    (0..2 * MAX_DELETED_FILE_COUNT).for_each(|_| fleet.add_file(0));
+    let files = std::mem::take(&mut fleet.files);
+    fleet.deleted_files = files.clone();
+    (0..2).for_each(|_| fleet.run_round());
+    fleet.restart(0, false);
+    fleet.run_round();
+    let windows = fleet.nodes[0].list_lost_windows();
+    assert_eq!(windows.len(), MAX_DELETED_FILE_COUNT + 1);
+    for file in files {
+        assert!(windows.iter().any(|it| it.contains(file.window.since)));
+    }
+}
+
+#[test]
+fn a_restored_snapshot_loses_only_the_files_since_then() {
+    for has_old_logs in [false, true] {
+        let mut fleet = Fleet::new(2);
+        fleet.add_file(0);
+        (0..2).for_each(|_| fleet.run_round());
+        let state_file = fleet.state_files[0].clone();
+        fleet.add_file(1);
+        (0..2).for_each(|_| fleet.run_round());
+        fleet.state_files[0] = state_file;
+        let lost_file = fleet.files.pop_if(|_| has_old_logs);
+        fleet.restart(0, true);
+        let until = fleet.now;
+        (0..3).for_each(|_| fleet.run_round());
+        let window = lost_file.map(|file| Window {
+            until,
+            ..file.window
+        });
+        assert_eq!(fleet.get_lost_window(), window);
+    }
+}
+
+#[test]
+fn a_file_with_the_same_banner_and_another_first_time_hides_no_loss() {
+    let mut fleet = Fleet::new(2);
+    fleet.add_file(0);
+    (0..2).for_each(|_| fleet.run_round());
+    fleet.restart(0, false);
+    fleet.files[0].first_time = Some(fleet.now);
+    fleet.run_round();
+    assert!(fleet.get_lost_window().is_some());
 }

@@ -21,6 +21,7 @@ impl NodeSnapshot {
             length: generation.length,
             is_settled: file.content.is_settled,
             window,
+            first_time: file.head.first_time,
             has_matches: file.has_matches.load(Ordering::Relaxed),
         }
     }

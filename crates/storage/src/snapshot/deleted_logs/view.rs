@@ -5,6 +5,7 @@ use crate::cache::scans::ScanCache;
 use crate::snapshot::log_file::{LogFile, hash_path};
 use foldhash::{HashMap, HashSet};
 use insitu_model::coverage::DeletedContent;
+use insitu_model::store::SnapshotFile;
 use insitu_query::Micros;
 use insitu_query::filter::{Filter, Predicate, Target};
 use insitu_query::time::Window;
@@ -110,6 +111,26 @@ impl DeletionView {
             contents.push(content);
         }
         contents
+    }
+
+    /// The logs that `files`, which are all of the snapshot's, lack.
+    pub fn list_files(&self, files: &[LogFile]) -> Vec<SnapshotFile> {
+        let listed_ids = HashSet::from_iter(files.iter().map(|file| file.content.generation.id));
+        let logs = (self.logs.iter())
+            .filter(|log| self.is_visible(log) && !listed_ids.contains(&log.generation_id));
+        Vec::from_iter(logs.filter_map(|log| {
+            Some(SnapshotFile {
+                generation: log.generation_id,
+                path: String::new(),
+                stream_index: 0,
+                // An entry without an extent stands for several logs, so no file replaces it.
+                length: (log.evidence.extent.as_ref()).map_or(Some(u64::MAX), |it| it.length),
+                is_settled: true,
+                window: log.get_lost_window()?,
+                first_time: None,
+                has_matches: false,
+            })
+        }))
     }
 
     /// The stream's path, if it is known, of each log that may have had a match of `filter` from `since` on.
