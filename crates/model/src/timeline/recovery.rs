@@ -330,7 +330,7 @@ fn find_recovery_proof(
     let mut is_retried = false;
     // Since the error, a caller may have begun another call, and another service's call has failed.
     let (mut has_caller_continued, mut has_other_failure) = (false, false);
-    let mut other_events = Vec::new();
+    let (mut other_events, mut has_other_call) = (Vec::new(), false);
     for (position, &index) in (last_error..).zip(&order[last_error..range.end]) {
         let (line, span) = (&lines[index], tree.line_spans[index]);
         if !is_own(index) && !path.contains(span) {
@@ -339,13 +339,22 @@ fn find_recovery_proof(
         }
         let (evidence, is_progress) = (read_evidence(index), texts.shows_progress(line.index));
         if !is_own(index) {
+            // A call that times out logs no failure. One that has logged since the error may be the subject of a fallback.
+            let mut is_about_other_call = false;
             if evidence.is_retry || evidence.is_fallback {
+                has_other_call |= !other_events.is_empty();
                 has_other_failure |= other_events.drain(..).any(|it| !texts.shows_progress(it));
+                is_about_other_call = has_other_failure
+                    || (evidence.operation).is_some_and(|it| {
+                        is_route(it) && *has_failed_route && !failed_operations.contains(&it)
+                    });
             }
-            if evidence.is_fallback && !has_caller_continued && !has_other_failure {
+            if evidence.is_fallback
+                && !(has_caller_continued || has_other_call || is_about_other_call)
+            {
                 return Some(position);
             }
-            is_retried |= evidence.is_retry && !has_other_failure;
+            is_retried |= evidence.is_retry && !is_about_other_call;
             has_caller_continued |= is_progress;
             continue;
         }
