@@ -153,16 +153,25 @@ impl Access {
 
     /// Brings the access to a file that no longer exists to `config`. `matched` has the groups that its path has there. Without
     /// the `earlier` config, only the groups that `config` lacks are known to have lost a path.
+    ///
+    /// `matched` is `None` if no source selects the file. It then keeps the groups that have lost a path, and `retained_groups`
+    /// lists them until a source selects it again.
     pub(crate) fn apply_config(
         &mut self,
         (earlier, config): (Option<&GroupConfig>, &GroupConfig),
-        matched: &GroupSet,
+        matched: Option<&GroupSet>,
+        retained_groups: &mut Vec<Arc<str>>,
     ) {
         let mut narrowed = self.required.clone();
         narrowed.0.retain(|name| match earlier {
             Some(earlier) => earlier.0.difference(&config.0).any(|it| it.0 == *name),
             None => &**name != DEFAULT_GROUP && config.0.iter().all(|it| it.0 != *name),
         });
+        narrowed.insert_all(&GroupSet::from_iter(retained_groups.drain(..)));
+        let Some(matched) = matched else {
+            *retained_groups = narrowed.0;
+            return;
+        };
         self.required.remove_all(&narrowed);
         self.affected.retain_mut(|set| {
             set.remove_all(&narrowed);

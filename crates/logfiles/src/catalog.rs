@@ -255,19 +255,22 @@ impl Catalog {
     }
 
     /// Gives a deleted file, which had `access` under the `earlier` config, the groups of its `paths` in the present one.
+    /// Unless it `is_selected` or a source matches one of `paths`, it keeps its groups: `retained_groups` has those that it would lose.
     pub fn update_access(
         &self,
-        access: &mut Access,
+        (access, retained_groups): (&mut Access, &mut Vec<Arc<str>>),
         paths: &[&Path],
+        is_selected: bool,
         earlier: Option<&GroupConfig>,
     ) {
-        let mut matched = GroupSet::default();
-        for pattern in self.0.patterns.iter().filter(|it| !it.groups.is_empty()) {
+        let mut matched = is_selected.then(GroupSet::default);
+        for pattern in &self.0.patterns {
             if paths.iter().any(|path| pattern.matches_path(path)) {
-                matched.insert_all(&pattern.groups);
+                matched.get_or_insert_default().insert_all(&pattern.groups);
             }
         }
-        access.apply_config((earlier, &self.get_group_config()), &matched);
+        let configs = (earlier, &self.get_group_config());
+        access.apply_config(configs, matched.as_ref(), retained_groups);
     }
 
     /// Lets the cache directory grow by at most `bytes` from now on. A gzip file whose checkpoints do not fit

@@ -75,29 +75,39 @@ impl DeletedLogs {
         let (mut deleted, deleted_config) =
             state_directory.map(load_deleted_logs).unwrap_or_default();
         let group_config = catalog.get_group_config();
+        let keeps_patterns = (saved.source_patterns.iter()).all(|it| it.is_subset(&all_patterns));
+        // Returns whether `evidence` needs to be stored again.
         let update_access =
             |evidence: &mut Evidence, fields: &Option<LogFields>, earlier: &Option<GroupConfig>| {
-                if let Some(access) = &mut evidence.access
-                    && earlier.as_ref() != Some(&group_config)
-                {
-                    let paths = (fields.iter())
-                        .flat_map(|it| it.path.as_deref().into_iter().chain([&*it.stream_path]));
-                    catalog.update_access(
-                        access,
-                        &Vec::from_iter(paths.map(Path::new)),
-                        earlier.as_ref(),
-                    );
-                }
+                let was_selected = evidence.retained_groups.is_empty();
+                let is_current = was_selected && earlier.as_ref() == Some(&group_config);
+                let Some(access) = evidence.access.as_mut().filter(|_| !is_current) else {
+                    return false;
+                };
+                let paths = (fields.iter())
+                    .flat_map(|it| it.path.as_deref().into_iter().chain([&*it.stream_path]));
+                // The stored patterns are those of `earlier` only if the listing has that config too.
+                let is_selection_kept =
+                    keeps_patterns && earlier.is_some() && *earlier == saved.group_config;
+                catalog.update_access(
+                    (access, &mut evidence.retained_groups),
+                    &Vec::from_iter(paths.map(Path::new)),
+                    fields.is_none() || was_selected && is_selection_kept,
+                    earlier.as_ref(),
+                );
+                earlier.is_some()
             };
+        let mut is_dirty = false;
         for log in &mut deleted {
-            update_access(&mut log.evidence, &log.details.fields, &deleted_config);
+            is_dirty |= update_access(&mut log.evidence, &log.details.fields, &deleted_config);
         }
+        let mut is_listing_dirty = is_dirty || saved.source_patterns != source_patterns;
         // After a crash between the two writes, the listing still has the logs whose deletion is stored.
         let deleted_ids = HashSet::from_iter(deleted.iter().map(|log| log.generation_id));
         saved.logs.retain(|(id, _)| !deleted_ids.contains(id));
         for (_, log) in &mut saved.logs {
             log.saved_time.get_or_insert(saved.time);
-            update_access(&mut log.evidence, &log.fields, &saved.group_config);
+            is_listing_dirty |= update_access(&mut log.evidence, &log.fields, &saved.group_config);
             log.is_source_changed = (saved.source_patterns.get(log.source_index))
                 .is_none_or(|patterns| !patterns.is_subset(&all_patterns));
         }
@@ -105,11 +115,11 @@ impl DeletedLogs {
             state: Mutex::new(State {
                 listed: HashMap::from_iter(saved.logs),
                 deleted: Arc::new(deleted),
-                is_listing_dirty: saved.source_patterns != source_patterns,
+                is_listing_dirty,
                 record_start: saved.record_start.or(is_new.then(get_current_time)),
                 is_new,
                 recorded_files: None,
-                is_dirty: false,
+                is_dirty,
                 has_grown: false,
                 listing_saved_at: None,
                 has_failed: false,

@@ -370,6 +370,41 @@ fn gap_follows_a_change_of_its_sources_group() {
 }
 
 #[test]
+fn gap_keeps_its_group_until_a_source_selects_it_again() {
+    let sources = ["pay/*.log", "pay/*.log payments", "pay/*.log billing"];
+    let groups = ["default", "payments", "billing"];
+    for other_source in ["other.log", "other.log payments"] {
+        for (new_index, is_deleted_before) in (0..6).map(|it| (it % 3, it < 3)) {
+            let host = Host::new();
+            host.create_stream("pay");
+            let store = host.open_store(&[sources[1], other_source], None);
+            list_contents(&store);
+            host.remove_log("pay/a.log.1");
+            if is_deleted_before {
+                list_contents(&store);
+            }
+            drop(store);
+            for (sources, expected_group) in [
+                (&[other_source][..], "payments"),
+                (&[other_source], "payments"),
+                (&[sources[new_index], other_source], groups[new_index]),
+                (&[other_source], groups[new_index]),
+            ] {
+                let store = host.open_store(sources, None);
+                list_contents(&store);
+                for group in groups {
+                    assert_eq!(
+                        list_group_contents(&store, group).len(),
+                        usize::from(group == expected_group),
+                        "{sources:?}, is_deleted_before = {is_deleted_before}: {group}"
+                    );
+                }
+            }
+        }
+    }
+}
+
+#[test]
 fn many_deletions_change_no_hole_and_no_gap_of_another_group() {
     for job_source in ["jobs/*.log", "jobs/*.log payments"] {
         let host = Host::new();

@@ -93,6 +93,8 @@ pub struct DeletedLog {
 pub struct Evidence {
     /// `None` if the log may be of any group.
     pub access: Option<Access>,
+    /// The groups that `access` keeps only because no source selects the log any more.
+    pub retained_groups: Vec<Arc<str>>,
     /// Of an event that is dated before the first one.
     pub oldest_time: Option<Micros>,
     /// `None` if the entry stands for several logs.
