@@ -42,7 +42,8 @@ Whenever an ID vanishes, returns or is shorter, one function finds how much of t
 | --- | --- | --- |
 | Has the end mark | The same content | None |
 | Is not shorter, and has no later timestamp at the old length | An edit | None |
-| Is not shorter, and has one | Cut and grown again | The log's whole time |
+| Is not shorter, has one, and has the marked bytes once at a lower offset | An edit that has grown again | As for a shorter file that ends there |
+| Is not shorter, has one, and lacks them | Cut and grown again | The log's whole time |
 | Is shorter | Cut, or an edit | From its last event, by the rules above. Under the same ID it is no edit, so that event's own time counts too |
 
 The end mark alone would flag each `sed -i`. The timestamps alone would flag a restored log whose events are dated after its modification time.

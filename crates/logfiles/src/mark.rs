@@ -1,6 +1,7 @@
 //! Hashes of short ranges, by which content is recognised.
 
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The number of bytes that a mark covers.
@@ -35,6 +36,13 @@ impl ContentMark {
         let buffer = &mut [0; MARK_LENGTH][..(offset - start) as usize];
         let is_complete = read_at(start, buffer)? == buffer.len();
         Ok(is_complete.then(|| ContentMark::new(offset, buffer)))
+    }
+
+    /// The ranges of `bytes` that equal the marked range and end with a line.
+    pub fn find_ranges(&self, bytes: &[u8]) -> Vec<Range<usize>> {
+        let ends = memchr::memchr_iter(b'\n', bytes).map(|index| index + 1);
+        let ranges = ends.filter_map(|end| Some(end.checked_sub(MARK_LENGTH)?..end));
+        Vec::from_iter(ranges.filter(|range| xxh3_64(&bytes[range.clone()]) == self.hash))
     }
 
     /// Converts between the mark that an index holds for this revision and the plain one, in either direction.

@@ -294,6 +294,52 @@ fn gap_has_the_times_of_late_lines_and_of_an_overlapping_log() {
 }
 
 #[test]
+fn growing_log_that_an_edit_shortens_is_a_hole_only_if_its_end_is_lost() {
+    let format_lines = |seconds: std::ops::Range<i64>| String::from_iter(seconds.map(format_line));
+    let stack_trace = "\tat com.example.Service.handle(Service.java:17)\n".repeat(40);
+    let error = format_line(3000) + &stack_trace;
+    // The old end of the log, the part of it that remains, and whether that loses an event.
+    for (end, kept_end, is_lost) in [
+        (format_lines(3000..3100), format_lines(3000..3100), false),
+        (format_lines(3000..3100), format_lines(3000..3099), true),
+        (
+            format_line(3000).repeat(99),
+            format_line(3000).repeat(50),
+            true,
+        ),
+        (error.repeat(2), error.clone(), true),
+    ] {
+        let host = Host::new();
+        host.append_lines("a.log.1", -10..0);
+        let write_live_log = |text: String, second: i64| {
+            let path = host.get_path("edited");
+            fs::write(&path, text).unwrap();
+            let time = UNIX_EPOCH + Duration::from_micros(get_time(second) as u64);
+            File::open(&path).unwrap().set_modified(time).unwrap();
+            fs::rename(path, host.get_path("logs/a.log")).unwrap();
+        };
+        write_live_log(format_lines(0..3000) + &end, 3099);
+        let store = host.open_store(&["a.log"], host.create_index_config());
+        wait_until_indexed(&store);
+        list_contents(&store);
+        store.save_state();
+        drop(store);
+        let edited = format_lines(1500..1600).replace("served", "ok");
+        let parts = [
+            format_lines(0..1500),
+            edited,
+            format_lines(1600..3000),
+            kept_end,
+            format_lines(4000..4500),
+        ];
+        write_live_log(parts.concat(), 4500);
+        let contents = list_contents(&host.open_store(&["a.log"], None));
+        assert_eq!(has_hole(&contents, 3000), is_lost, "{contents:?}");
+        assert_eq!(contents.is_empty(), !is_lost, "{contents:?}");
+    }
+}
+
+#[test]
 fn damaged_record_is_a_hole() {
     let host = Host::new();
     host.create_stream(".");

@@ -2,7 +2,7 @@
 
 use super::records::{DeletedLog, Extent};
 use crate::snapshot::log_file::LogFile;
-use crate::snapshot::stream::tail::Tail;
+use crate::snapshot::stream::tail::{Tail, read_last_bytes};
 use insitu_model::store::Work;
 use insitu_query::Micros;
 use insitu_query::time::Window;
@@ -12,7 +12,7 @@ use std::sync::Arc;
 pub enum Remainder {
     /// The file has all the events, though maybe edited.
     All,
-    /// The file is shorter.
+    /// The file is shorter, or was before it grew again.
     Start {
         last_time: Option<Micros>,
         /// It has the lost log's ID, so it is no edit.
@@ -36,7 +36,7 @@ pub fn find_remainder(extent: &Extent, file: &LogFile, work: &Arc<Work>) -> Rema
     match generation.refresh_length().length {
         Some(length) if length >= lost_length => {
             match read_last_time(Some(lost_length)) > Some(extent.content_until) {
-                true => Remainder::Regrown,
+                true => find_moved_end(extent, file, work).unwrap_or(Remainder::Regrown),
                 false => Remainder::All,
             }
         }
@@ -45,6 +45,22 @@ pub fn find_remainder(extent: &Extent, file: &LogFile, work: &Arc<Work>) -> Rema
             is_same_generation: generation.id == extent.generation_id && length.is_some(),
         },
     }
+}
+
+/// The remainder if an edit has moved the last bytes of `extent` to a lower offset of `file`. Those must occur once and have
+/// a timestamp, since a cut can leave an earlier copy of repeated lines or of a stack trace.
+fn find_moved_end(extent: &Extent, file: &LogFile, work: &Arc<Work>) -> Option<Remainder> {
+    let is_rewritten = file.content.generation.id != extent.generation_id;
+    let mark = extent.end_mark.filter(|_| is_rewritten)?;
+    let (offset, bytes) = read_last_bytes(&file.content, Some(mark.offset), work).ok()?;
+    let [range] = &mark.find_ranges(&bytes)[..] else {
+        return None;
+    };
+    let tail = Tail::read(&file.content, Some(offset + range.end as u64), work).ok()?;
+    (tail.last_dated_offset? >= offset + range.start as u64).then_some(Remainder::Start {
+        last_time: tail.max_time,
+        is_same_generation: false,
+    })
 }
 
 impl DeletedLog {

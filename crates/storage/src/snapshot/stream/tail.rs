@@ -49,7 +49,7 @@ impl Tail {
 }
 
 /// Up to [`TAIL_BYTES`] before `end`, and their offset.
-fn read_last_bytes(
+pub fn read_last_bytes(
     content: &Content,
     end: Option<u64>,
     work: &Arc<Work>,
