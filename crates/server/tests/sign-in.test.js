@@ -1,4 +1,4 @@
-// Sign-in with a real provider, browser and agents. With $INSITU_PREVIOUS_BINARY, also with an agent of 0.3.0.
+// Sign-in with a real provider, browser and agents. With $INSITU_OLD_BINARY, also with an agent of 0.3.0.
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
@@ -402,7 +402,7 @@ test("a setup that cannot work is refused at the start", () => {
     assert.throws(() => runCommand(...listServerFlags(user), "--listen", "127.0.0.1:0", ...flags), expected);
 });
 
-const previousBinary = process.env.INSITU_PREVIOUS_BINARY;
+const previousBinary = process.env.INSITU_OLD_BINARY;
 if (previousBinary)
   test("an agent of 0.3.0 gives a person nothing, and is missing for its version", async () => {
     await stopCommand(agents.b);
