@@ -3,6 +3,7 @@
 The control has `-C 3`, and all its results must be complete.
 """
 
+# needs: full-size
 # seconds: 400
 # varies: memory
 
