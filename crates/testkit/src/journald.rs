@@ -205,6 +205,8 @@ impl Journald {
     pub fn open_output(&self, identifier: &str) -> Result<UnixStream> {
         let mut stream = UnixStream::connect(self.get_socket_path("stdout"))?;
         stream.write_all(format!("{identifier}\n\n6\n1\n0\n0\n0\n").as_bytes())?;
+        // A write between journald's `accept` and its `SO_PASSCRED` has no sender, so it lacks the unit and ends a line.
+        self.run_action("--sync")?;
         Ok(stream)
     }
 }
