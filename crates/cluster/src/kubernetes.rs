@@ -19,7 +19,7 @@ pub trait KubernetesApi: Send + Sync {
         name: &'a str,
     ) -> BoxFuture<'a, Result<Option<KubernetesNode>, String>>;
 
-    /// Keeps `nodes` current, without their addresses, and never returns. It may lag, so it only shows what to fetch.
+    /// Keeps `nodes` current, without their status, and never returns. It may lag, so it only shows what to fetch.
     fn watch_nodes<'a>(&'a self, nodes: &'a watch::Sender<KubernetesNodes>) -> BoxFuture<'a, ()>;
 }
 
@@ -40,6 +40,10 @@ pub struct KubernetesNode {
     pub uid: String,
     pub labels: BTreeMap<String, String>,
     pub creation_time: Micros,
+    /// Changes with every part of the Node, its status included.
+    pub version: String,
+    /// Its condition `Ready` is not true, so the scheduler gives it no ordinary pod.
+    pub is_unready: bool,
     /// IP addresses and host names.
     pub addresses: Vec<String>,
 }

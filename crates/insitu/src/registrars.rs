@@ -3,10 +3,10 @@
 use crate::deployment::Deployment;
 use crate::fleet::list_outdated_nodes;
 use crate::registry_client::{REGISTRAR_TIMEOUT, RegistryClient, list_registrars};
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use insitu_protocol::registry::ROSTER_LEVEL;
 use insitu_trust::{OperatorAction, Pool, Proposal, Registry, Roster};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,12 +15,16 @@ const OPTIONAL_ROSTER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Covers the first vote of registrars that have only just got their role.
 const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(8);
 
+/// A node that is terminated or returns during its retirement makes that request outdated.
+const MAX_RETIREMENT_ATTEMPTS: usize = 3;
+
 /// Gives the inventory of `deployment` the `registrars` and `pools` of the inventory file.
-pub fn set_registry(
+pub async fn set_registry(
     deployment: &mut Deployment,
     registrars: Vec<String>,
     pools: BTreeMap<String, Pool>,
 ) -> anyhow::Result<()> {
+    let roster = fetch_optional_roster(deployment).await?;
     let inventory = &mut deployment.inventory;
     if registrars.is_empty() && pools.is_empty() && inventory.registry.is_none() {
         return Ok(());
@@ -34,12 +38,26 @@ pub fn set_registry(
         founder_count: inventory.nodes.len() as u32,
         ..Registry::default()
     });
-    let is_unchanged = registry.registrars.len() == registrars.len()
-        && registrars
-            .iter()
-            .all(|name| registry.registrars.contains(name));
-    if !is_unchanged {
+    let is_new = |names: &[String]| BTreeSet::from_iter(names) != BTreeSet::from_iter(&registrars);
+    // The fleet's registrars sign the change, and they may not have adopted the directory's last one.
+    let voters = (roster.as_ref().map(|it| it.inventory.list_registrars())).filter(|it| is_new(it));
+    let voters = voters.map(<[String]>::to_vec);
+    if is_new(&registry.registrars) {
         registry.former_registrars = std::mem::replace(&mut registry.registrars, registrars);
+    }
+    if let Some(voters) = voters {
+        registry.former_registrars = voters;
+    }
+    let members = roster
+        .iter()
+        .flat_map(|it| it.inventory.list_active_nodes());
+    let mut removed_pools =
+        BTreeSet::from_iter(members.filter_map(|it| Some(&it.enrolment.as_ref()?.pool)));
+    removed_pools.retain(|name| !pools.contains_key(*name));
+    for name in removed_pools {
+        eprintln!(
+            "warning: pool {name:?} is not in the file, and has members; their certificates are not renewed, so replace those machines"
+        );
     }
     registry.pools = pools;
     inventory.registry = Some(Arc::new(registry));
@@ -76,18 +94,63 @@ fn create_client(deployment: &Deployment) -> anyhow::Result<RegistryClient> {
     RegistryClient::new(&deployment.operator, registrars)
 }
 
+/// The roster of a running fleet, from an agent that has answered the directory's check.
+async fn fetch_optional_roster(deployment: &Deployment) -> anyhow::Result<Option<Roster>> {
+    let published = &deployment.get_published_inventory().inventory;
+    let agents = deployment.agent_inventories.iter();
+    let agents = agents.filter(|(_, signed)| signed.inventory.registry.is_some());
+    let mut nodes = Vec::from_iter(agents.filter_map(|(name, _)| published.find_node(name)));
+    if nodes.is_empty() {
+        return Ok(None);
+    }
+    nodes.sort_by_key(|node| !published.is_registrar(&node.name));
+    let addresses = nodes.iter().map(|it| (it.name.clone(), it.address.clone()));
+    let client = RegistryClient::new(&deployment.operator, addresses.collect())?;
+    // An agent that has just returned may have an outdated one.
+    match client.fetch_roster(true, OPTIONAL_ROSTER_TIMEOUT).await {
+        Ok(roster) => Ok(Some(roster)),
+        Err(_) => Ok(client
+            .fetch_roster(false, OPTIONAL_ROSTER_TIMEOUT)
+            .await
+            .ok()),
+    }
+}
+
+/// Fails if one of the fixed nodes `names` is a registrar in the directory or in the running fleet. Every node would
+/// refuse its votes, also those for its replacement.
+pub async fn check_retirements(deployment: &Deployment, names: &[String]) -> anyhow::Result<()> {
+    let inventory = &deployment.inventory;
+    if let Some(name) = names.iter().find(|name| inventory.is_registrar(name)) {
+        bail!(
+            "node {name:?} is a registrar: first give its role to another node in the inventory file, and run `insitu init` and `insitu node publish`"
+        );
+    }
+    if !names.iter().any(|name| inventory.find_node(name).is_some()) {
+        return Ok(());
+    }
+    let roster = fetch_optional_roster(deployment).await?;
+    let is_voter = |name: &&String| match &roster {
+        Some(roster) => roster.inventory.is_registrar(name),
+        None => {
+            (deployment.agent_inventories.iter()).any(|(_, it)| it.inventory.is_registrar(name))
+        }
+    };
+    if let Some(name) = names.iter().find(is_voter) {
+        bail!(
+            "node {name:?} is still a registrar of the running fleet: first run `insitu node publish`"
+        );
+    }
+    Ok(())
+}
+
 /// Fails if a node that the directory is about to add has the name of a pool's node.
 pub async fn check_new_names(deployment: &Deployment) -> anyhow::Result<()> {
     let published = &deployment.get_published_inventory().inventory;
     let new_nodes = &deployment.inventory.nodes[published.nodes.len()..];
-    if published.registry.is_none()
-        || new_nodes.is_empty()
-        || deployment.agent_inventories.is_empty()
-    {
+    if new_nodes.is_empty() {
         return Ok(());
     }
-    let client = create_client(deployment)?;
-    let Ok(roster) = client.fetch_roster(false, OPTIONAL_ROSTER_TIMEOUT).await else {
+    let Some(roster) = fetch_optional_roster(deployment).await? else {
         return Ok(());
     };
     for node in new_nodes {
@@ -103,17 +166,32 @@ pub async fn check_new_names(deployment: &Deployment) -> anyhow::Result<()> {
 /// Retires the nodes `names`, which the directory lacks, in their pools.
 pub async fn retire_pool_nodes(deployment: &Deployment, names: Vec<String>) -> anyhow::Result<()> {
     let client = create_client(deployment)?;
-    let roster = client.fetch_roster(true, REGISTRAR_TIMEOUT).await?;
+    let mut roster = client.fetch_roster(true, REGISTRAR_TIMEOUT).await?;
     for name in &names {
-        let node = roster
-            .inventory
-            .find_node(name)
-            .filter(|it| it.enrolment.is_some());
-        node.with_context(|| format!("the inventory has no node {name:?}"))?;
+        let inventory = &roster.inventory;
+        ensure!(
+            inventory
+                .find_node(name)
+                .is_some_and(|it| it.enrolment.is_some())
+                || inventory.find_last_termination(name).is_some(),
+            "the inventory has no node {name:?}"
+        );
     }
-    client
-        .submit_action(&OperatorAction::Retire(names), &roster)
-        .await
+    let mut remaining_names = names;
+    for _ in 0..MAX_RETIREMENT_ATTEMPTS {
+        let action = OperatorAction::Retire(remaining_names.clone());
+        client.submit_action(&action, &roster).await?;
+        roster = client.fetch_roster(true, REGISTRAR_TIMEOUT).await?;
+        remaining_names.retain(|name| {
+            (roster.inventory.find_node(name)).is_none_or(|node| node.retired.is_none())
+        });
+        if remaining_names.is_empty() {
+            return Ok(());
+        }
+    }
+    bail!(
+        "the registrars have not retired {remaining_names:?}; those of release 0.4.0 cannot retire a terminated node"
+    )
 }
 
 /// What the registrars have made of the directory's inventory.

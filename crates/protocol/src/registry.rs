@@ -93,6 +93,8 @@ pub enum RegistryRequest {
     SubmitPod(PodApplication),
     /// Between registrars: sign `claim` if the API server confirms it. Only an application has a `token`.
     Attest { claim: NodeClaim, token: String },
+    /// Between registrars: `Done` if the receiver can decode [`Proposal::Level4Rules`]. Release 0.4.0 refuses it.
+    CheckLevel4Rules,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

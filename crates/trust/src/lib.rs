@@ -18,6 +18,7 @@ mod delegation;
 mod enrolled;
 mod files;
 mod inventory;
+mod member_state;
 mod name_index;
 mod query_secret;
 mod registry;
@@ -35,12 +36,14 @@ pub use delegation::{Delegate, Delegated, MAX_SUBJECT_BYTES, Person, includes_gr
 pub use enrolled::{CertificateChain, NodeKey};
 pub use files::{Visibility, write_atomically};
 pub use inventory::{Inventory, Node, Revocations, SignedInventory};
+pub use member_state::{MemberState, SHUTDOWN_DURATION, format_reused_name, strip_reused_name};
 pub use name_index::NameIndex;
 pub use query_secret::{
     PermitKey, QuerySecret, Token, derive_pull_token, verify_gateway_certificate, verify_permit,
 };
 pub use registry::{
-    Enrolment, KubernetesPool, Pool, Registry, Termination, Terminations, count_majority,
+    Enrolment, FORMER_ISSUER_CAUSE, KubernetesPool, Pool, Registry, Termination, Terminations,
+    count_majority,
 };
 pub use request::UserSigner;
 pub use roster::{

@@ -1,10 +1,13 @@
 //! What an inventory has beyond its fixed nodes if the fleet has registrars.
 
 use crate::signature::PublicKey;
-use crate::{Identity, Inventory, Node, Role, TrustError};
+use crate::{Identity, Inventory, MemberState, Node, Role, TrustError};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+
+/// Ends the refusal of a certificate that only a new join with a token replaces.
+pub const FORMER_ISSUER_CAUSE: &str = "its issuer is not a registrar";
 
 /// The authority's delegation to the registrars.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -118,7 +121,7 @@ impl Inventory {
     }
 
     /// What to tell of the credential of `node`, which ends at `expiry`, within [`crate::EXPIRY_NOTICE_PERIOD`]. A pool's
-    /// node has nothing to tell until its own renewal is overdue.
+    /// node has nothing to tell until its own renewal is overdue or its pool is removed.
     pub fn describe_expiry(&self, node: &str, expiry: i64, now: i64) -> Option<String> {
         let time = crate::format_time(expiry);
         let Some(enrolment) = &self.find_node(node)?.enrolment else {
@@ -126,8 +129,13 @@ impl Inventory {
                 "the credential expires at {time}; run `insitu node renew`"
             ));
         };
-        let lifetime = self.find_pool(&enrolment.pool)?.certificate_lifetime;
-        (expiry.saturating_sub(now) < lifetime / 4)
+        let Some(pool) = self.find_pool(&enrolment.pool) else {
+            return Some(format!(
+                "the credential expires at {time}, and is not renewed, since pool {:?} is removed; replace the machine, or restore the pool",
+                enrolment.pool
+            ));
+        };
+        (expiry.saturating_sub(now) < pool.certificate_lifetime / 4)
             .then(|| format!("the credential expires at {time}, and no registrar has renewed it"))
     }
 
@@ -138,18 +146,32 @@ impl Inventory {
         record.map(|record| &**record)
     }
 
-    /// Checks a certificate that a node has issued: its key must be the one that this inventory has for its name. A
+    /// The last termination of any machine that has joined as `name`.
+    pub fn find_last_termination(&self, name: &str) -> Option<&Termination> {
+        let mut records = self.terminations.records.iter().rev();
+        let record = records.find(|it| it.node.name == name && !it.node.is_expected());
+        record.map(|record| &**record)
+    }
+
+    /// Checks a certificate that a node has issued: its key must be one that this inventory has for its name. A
     /// name that it lacks may be in a newer one, and is accepted from a registrar.
     pub fn check_issued_identity(&self, peer: &Identity) -> Result<(), TrustError> {
         let Some(issuer) = &peer.issuer else {
             return Ok(());
         };
-        let cause = match self.find_node(&peer.name).filter(|it| !it.is_expected()) {
+        let has_key = |node: &Node| node.get_key() == Some(&peer.key);
+        let cause = match self.get_member_state(&peer.name, Some(&peer.key)) {
             _ if peer.role != Role::Node => "only the authority can issue it",
-            Some(node) if node.get_key() == Some(&peer.key) => return Ok(()),
-            Some(_) => "another machine has that name",
-            None if self.is_registrar(issuer) => return Ok(()),
-            None => "its issuer is not a registrar",
+            MemberState::Active(..) | MemberState::Terminated(_) => return Ok(()),
+            // `TrustStore::authorize_peer` refuses it for its retirement.
+            MemberState::Retired if self.find_node(&peer.name).is_some_and(has_key) => {
+                return Ok(());
+            }
+            MemberState::Retired | MemberState::Superseded => "another machine has that name",
+            MemberState::Unknown | MemberState::Expected if self.is_registrar(issuer) => {
+                return Ok(());
+            }
+            MemberState::Unknown | MemberState::Expected => FORMER_ISSUER_CAUSE,
         };
         Err(TrustError(format!(
             "the certificate of {peer} from node {issuer:?} is refused: {cause}"

@@ -51,7 +51,8 @@ impl TokenGrant {
         )))
     }
 
-    pub(crate) fn get_id(&self) -> u64 {
+    /// See [`crate::Enrolment::token_id`].
+    pub fn get_id(&self) -> u64 {
         u64::from_le_bytes(*self.key.first_chunk().expect("a key has 32 bytes"))
     }
 }

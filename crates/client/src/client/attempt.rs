@@ -1,7 +1,7 @@
 //! One run of a query on one coordinator.
 
 use super::ClientState;
-use super::inventory::{has_unlisted_nodes, mark_message};
+use super::inventory::{add_unlisted_pool_nodes, has_unlisted_nodes, mark_message};
 use super::received_lines::{PageLines, ReceivedLines};
 use futures::StreamExt;
 use futures::future::BoxFuture;
@@ -62,6 +62,8 @@ struct Connection {
     coverage: CoverageCodec,
     /// The coordinator's inventory lacks some of the client's nodes.
     has_unlisted_nodes: bool,
+    /// The coordinator had an older inventory than the client.
+    has_sent_inventory: bool,
 }
 
 /// Connects to the client's coordinator at `coordinator_index`, and sends `hello`.
@@ -84,6 +86,7 @@ pub(super) fn start_attempt(
                 lines: ReceivedLines::new(client.runtime.clone()),
                 coverage: CoverageCodec::default(),
                 has_unlisted_nodes: false,
+                has_sent_inventory: false,
                 client,
                 wire: Wire::new(channel),
                 hello: Some(hello),
@@ -145,10 +148,12 @@ impl Connection {
             }
             ToClient::FileLengths(lengths) => return Ok(Some(Event::FileLengths(lengths))),
             ToClient::PrecedingLines(keys) => return Ok(Some(Event::PrecedingLines(keys))),
-            ToClient::Records(records) => return Ok(Some(Event::Records(records))),
+            ToClient::Records(records) => return Ok(Some(self.build_records_event(records))),
             ToClient::Summary { mut summary, nodes } => {
                 summary.coverage.nodes = self.coverage.decode_nodes(nodes)?;
-                return Ok(Some(Event::Records(vec![Record::Summary(summary)])));
+                return Ok(Some(
+                    self.build_records_event(vec![Record::Summary(summary)]),
+                ));
             }
             ToClient::Timelines(page) => {
                 let lines = self.lines.take_lines(&page);
@@ -175,6 +180,7 @@ impl Connection {
                     .is_some_and(|other| has_unlisted_nodes(&pinned.content, &other));
             }
             ToClient::NeedInventory => {
+                self.has_sent_inventory = true;
                 let signed = inventory
                     .ok_or(WireError::Malformed)?
                     .store
@@ -187,6 +193,13 @@ impl Connection {
             ToClient::Heartbeat => return Ok(None),
         }
         Ok(Some(Event::Part))
+    }
+
+    fn build_records_event(&self, mut records: Vec<Record>) -> Event {
+        if let Some(pinned) = (self.client.inventory.as_ref()).filter(|_| self.has_sent_inventory) {
+            add_unlisted_pool_nodes(&mut records, &pinned.content);
+        }
+        Event::Records(records)
     }
 
     async fn receive_part(&mut self) -> Result<Option<ToClient>, WireError> {

@@ -80,8 +80,7 @@ pub(super) fn mark_message(message: &mut ToClient) {
 /// Adds the active nodes of the client's `inventory` that `summary` does not list as missing. There are such nodes
 /// only if the coordinator's inventory conflicts with the client's.
 pub(super) fn add_unlisted_nodes(summary: &mut Summary, inventory: &Inventory) {
-    let coverage = &mut summary.coverage;
-    let nodes = coverage.nodes.iter().zip(&inventory.nodes);
+    let nodes = summary.coverage.nodes.iter().zip(&inventory.nodes);
     if nodes
         .filter(|(left, right)| left.node == right.name)
         .count()
@@ -89,8 +88,38 @@ pub(super) fn add_unlisted_nodes(summary: &mut Summary, inventory: &Inventory) {
     {
         return;
     }
+    let notice = "the client's inventory conflicts with the coordinator's, since they come from different copies of \
+        the operator's directory; run `insitu node pull`";
+    add_missing_nodes(summary, list_expected_nodes(inventory), notice);
+}
+
+/// For the summaries of a coordinator that has asked for the client's `inventory`. It lists the pools' nodes unless it
+/// cannot read a roster, and then no registrar vouches for its list.
+pub(super) fn add_unlisted_pool_nodes(records: &mut [Record], inventory: &Inventory) {
+    for record in records {
+        if let Record::Summary(summary) = record
+            && summary.status != Status::Refused
+        {
+            let nodes = (inventory.list_active_nodes()).filter(|node| node.enrolment.is_some());
+            let notice = "the coordinator has not adopted the client's list of the pools' nodes; release 0.3.0 cannot";
+            if add_missing_nodes(summary, nodes, notice)
+                && summary.coverage.timeline_window.is_some()
+            {
+                (summary.count.certain, summary.count.possible) = (0, summary.count.total);
+            }
+        }
+    }
+}
+
+/// Returns whether `summary` has lacked any of `nodes`. It then gets `notice`.
+fn add_missing_nodes<'a>(
+    summary: &mut Summary,
+    nodes: impl Iterator<Item = &'a Node>,
+    notice: &str,
+) -> bool {
+    let coverage = &mut summary.coverage;
     let listed: HashSet<String> = coverage.nodes.iter().map(|it| it.node.clone()).collect();
-    for node in list_expected_nodes(inventory).filter(|node| !listed.contains(&node.name)) {
+    for node in nodes.filter(|node| !listed.contains(&node.name)) {
         let gap = Gap {
             window: coverage.window,
             reason: GapReason::Inventory,
@@ -110,13 +139,11 @@ pub(super) fn add_unlisted_nodes(summary: &mut Summary, inventory: &Inventory) {
             last_seen: None,
         });
     }
-    if coverage.nodes.len() > listed.len() {
+    let has_added = coverage.nodes.len() > listed.len();
+    if has_added {
         summary.status = summary.status.max(Status::Partial);
         summary.count.exact = false;
-        summary.notices.push(
-            "the client's inventory conflicts with the coordinator's, since they come from different copies of \
-             the operator's directory; run `insitu node pull`"
-                .into(),
-        );
+        summary.notices.push(notice.into());
     }
+    has_added
 }

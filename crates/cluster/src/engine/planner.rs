@@ -139,9 +139,9 @@ pub(super) fn plan_query(
 fn is_selected(statement: &Statement, node: &Node) -> bool {
     let mut decide = |Predicate { target, test }: &Predicate| {
         let value = match target {
-            Target::Named(name) => find_label(&node.labels, name),
-            Target::Service => find_label(&node.labels, "service"),
-            Target::Node | Target::AnyValue => Some(&node.name),
+            Target::Named(name) => find_label(&node.labels, name).map(String::as_str),
+            Target::Service => find_label(&node.labels, "service").map(String::as_str),
+            Target::Node | Target::AnyValue => Some(node.get_machine_name()),
             _ => None,
         };
         Some(value.is_some_and(|value| test.matches(value.as_bytes())))
@@ -152,7 +152,7 @@ fn is_selected(statement: &Statement, node: &Node) -> bool {
 /// Whether `node` can have an event of a negated step, by its name.
 pub(super) fn may_refute_absence(statement: &Statement, node: &Node) -> bool {
     let mut decide = |Predicate { target, test }: &Predicate| {
-        matches!(target, Target::Node).then(|| test.matches(node.name.as_bytes()))
+        matches!(target, Target::Node).then(|| test.matches(node.get_machine_name().as_bytes()))
     };
     statement.get_pattern().is_some_and(|pattern| {
         let mut negated_steps = pattern
@@ -169,7 +169,7 @@ pub(super) fn may_refute_absence(statement: &Statement, node: &Node) -> bool {
 /// Whether no filter of `statement` can match on `node`, by its name and, with `uses_labels`, by its labels.
 fn is_ruled_out(statement: &Statement, node: &Node, uses_labels: bool) -> bool {
     let mut decide = |Predicate { target, test }: &Predicate| match target {
-        Target::Node => Some(test.matches(node.name.as_bytes())),
+        Target::Node => Some(test.matches(node.get_machine_name().as_bytes())),
         Target::Named(name) if uses_labels => node
             .labels
             .get(name)

@@ -7,7 +7,7 @@ use insitu_protocol::runtime::to_micros;
 use insitu_protocol::{Gossip, InventoryVersion};
 use insitu_query::Micros;
 use insitu_trust::{
-    FIRST_ROSTER_SERIAL, Inventory, SignedInventory, count_majority, is_roster_serial,
+    FIRST_ROSTER_SERIAL, Inventory, Node, SignedInventory, count_majority, is_roster_serial,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -74,7 +74,12 @@ impl<'a> Exchange<'a> {
         let gossip = self.build_gossip();
         let state = self.membership.state.lock();
         let sent_streams = std::mem::replace(&mut self.sent_streams, state.own_streams.clone());
-        let pong = state.pongs.get(&*self.peer);
+        // A peer that has moved is no clone of the process at its earlier address.
+        let inventory = self.membership.verifier.get_inventory();
+        let pong = (state.pongs.get(&*self.peer)).filter(|pong| {
+            pong.last_clone_ping.is_some()
+                && (inventory.find_node(&self.peer)).is_none_or(|node| node.address == pong.address)
+        });
         self.has_sent_clone_report =
             pong.is_some_and(|pong| pong.last_clone_ping.is_some_and(is_recent));
         Gossip {
@@ -151,7 +156,8 @@ impl<'a> Exchange<'a> {
         // A peer with a newer inventory may have moved.
         let entry = inventory
             .find_node(&self.peer)
-            .filter(|_| ping.inventory.serial <= version.serial);
+            .filter(|_| ping.inventory.serial <= version.serial)
+            .filter(|node| !self.may_have_moved(node, ping.charter_serial));
         let mut state = self.membership.state.lock();
         if ping.is_cloned {
             state.add_finding(Finding::Clone);
@@ -214,6 +220,20 @@ impl<'a> Exchange<'a> {
     fn get_charter_serial(&self) -> Option<u64> {
         let store = self.membership.verifier.get_store()?;
         Some(store.get_charter().inventory.serial)
+    }
+
+    /// Whether a charter that the roster has yet to adopt may give the peer another address than that of its entry `node`.
+    fn may_have_moved(&self, node: &Node, peer_charter_serial: Option<u64>) -> bool {
+        let store = self.membership.verifier.get_store();
+        let Some(store) = store.filter(|it| node.enrolment.is_none() && it.get_roster().is_some())
+        else {
+            return false;
+        };
+        let has_other_address = |charter: Arc<SignedInventory>| {
+            (charter.inventory.find_node(&node.name)).is_some_and(|it| it.address != node.address)
+        };
+        peer_charter_serial > self.get_charter_serial()
+            || store.find_pending_charter().is_some_and(has_other_address)
     }
 
     /// A charter that the peer lacks, and that no roster brings it. Its revocations must spread without the registrars.

@@ -17,11 +17,14 @@ impl Context {
         self.get_state().acceptor.is_active.load(SeqCst) && self.is_registrar()
     }
 
-    /// A file that is absent or damaged counts as an empty disk.
+    /// A file that is absent, damaged or from an earlier authority counts as an empty disk.
     pub(super) async fn load_ballot_state(&self) {
         let read = self.run_job(JobKind::Store(Arc::default()), |store| {
             let bytes = std::fs::read(store.get_state_path(BALLOT_FILE_NAME));
-            Ok(bytes.ok().and_then(|bytes| decode_state_file(&bytes)))
+            let bytes = bytes
+                .ok()
+                .filter(|_| store.get_roster().is_some() || !store.has_foreign_roster());
+            Ok(bytes.and_then(|bytes| decode_state_file(&bytes)))
         });
         let acceptor = &self.get_state().acceptor;
         if let Ok(Some(state)) = read.await {
@@ -153,10 +156,13 @@ impl Context {
             acceptor.loaded.cancelled().await;
         }
         // In this order, a vote that the next one replaces meanwhile is in the roster.
-        let (is_active, state) = (self.is_active(), acceptor.state.lock().await.clone());
+        let (is_active, mut state) = (self.is_active(), acceptor.state.lock().await.clone());
+        let serial = self.get_serial();
+        // The roster has what was decided, and release 0.4.0 cannot decode every batch.
+        state.accepted.take_if(|_| state.serial <= serial);
         RegistryResponse::BallotState {
             state,
-            serial: self.get_serial(),
+            serial,
             is_active,
         }
     }

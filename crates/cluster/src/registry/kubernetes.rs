@@ -1,23 +1,27 @@
 //! Admits the agents of a Kubernetes pool by their service account tokens, and keeps the pool equal to the cluster's Nodes.
 
 use super::Context;
-use crate::kubernetes::{KubernetesApi, KubernetesNode, KubernetesNodes, PodIdentity};
+use crate::kubernetes::{KubernetesApi, KubernetesNode, PodIdentity};
 use futures::StreamExt;
+use insitu_protocol::WireError;
 use insitu_protocol::registry::{PodApplication, RegistryRequest, RegistryResponse};
 use insitu_protocol::runtime::run_with;
 use insitu_query::Micros;
+use insitu_transport::TransportError;
 use insitu_trust::{
-    Application, Attestation, Inventory, KubernetesPool, NodeClaim, NodeFact, Proposal, TrustError,
+    Application, Attestation, Inventory, KubernetesPool, Node, NodeClaim, NodeFact, Proposal,
+    TrustError, format_reused_name, strip_reused_name,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 /// Of the first registrar. Each further one waits longer, so that it usually finds nothing to do.
 const COMPARISON_PERIOD: Duration = Duration::from_secs(1);
 /// Each waiting agent repeats its request several times a second.
 const WARNING_PERIOD: Duration = Duration::from_secs(10);
+/// Leaves an attestation half of the time of its phase.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_CLAIMS: usize = 32;
 
 enum ClaimError {
@@ -47,35 +51,65 @@ fn list_kubernetes_pools(
     pools.filter_map(|(name, pool)| Some((name, pool.kubernetes.as_ref()?)))
 }
 
+/// A change that the watch suggests. For a Node within its `join_timeout`, it comes with [`KubernetesNode::version`].
+type Suggestion = (NodeClaim, Option<String>);
+
 /// The changes that `nodes` suggest for `inventory` at `now`.
 fn list_claims(
     inventory: &Inventory,
     nodes: &BTreeMap<String, KubernetesNode>,
     now: Micros,
-) -> Vec<NodeClaim> {
+) -> Vec<Suggestion> {
     let deleted = inventory.list_active_nodes().filter_map(|member| {
         let node_uid = member.get_node_uid()?;
-        let is_deleted = (nodes.get(&member.name)).is_none_or(|node| node.uid != *node_uid);
-        Some(NodeClaim {
+        let is_deleted =
+            (nodes.get(member.get_machine_name())).is_none_or(|node| node.uid != *node_uid);
+        let claim = NodeClaim {
             pool: (member.enrolment.as_ref().filter(|_| is_deleted)?.pool).clone(),
             name: member.name.clone(),
             node_uid: node_uid.clone(),
             fact: NodeFact::IsDeleted,
-        })
+        };
+        Some((claim, None))
     });
-    let unlisted = (nodes.iter()).filter(|(name, _)| inventory.find_node(name).is_none());
-    let overdue = unlisted.filter_map(|(name, node)| {
-        let (pool, _) = list_kubernetes_pools(inventory).find(|(_, pool)| {
-            is_selected(node, pool) && now.saturating_sub(node.creation_time) >= pool.join_timeout
-        })?;
-        Some(NodeClaim {
+    let unlisted = nodes.iter().filter_map(|(name, node)| {
+        let name = match inventory.find_node(name) {
+            None => name.clone(),
+            Some(entry) if entry.retired.is_some() && entry.get_node_uid() != Some(&node.uid) => {
+                Some(format_reused_name(name)).filter(|it| inventory.find_node(it).is_none())?
+            }
+            Some(_) => return None,
+        };
+        let pools = list_kubernetes_pools(inventory).filter(|(_, pool)| is_selected(node, pool));
+        let (pool, settings) = pools.min_by_key(|(_, pool)| pool.join_timeout)?;
+        let is_young = now.saturating_sub(node.creation_time) < settings.join_timeout;
+        let claim = NodeClaim {
             pool: pool.clone(),
-            name: name.clone(),
+            name,
             node_uid: node.uid.clone(),
             fact: NodeFact::Exists,
-        })
+        };
+        Some((claim, is_young.then(|| node.version.clone())))
     });
-    deleted.chain(overdue).collect()
+    deleted.chain(unlisted).collect()
+}
+
+fn find_application(fact: &NodeFact) -> Option<&Application> {
+    match fact {
+        NodeFact::HasAgent(application) | NodeFact::HasLostState { application, .. } => {
+            Some(application)
+        }
+        NodeFact::Exists | NodeFact::IsDeleted => None,
+    }
+}
+
+/// Whether `application` is from the Node and the address of `member`, with another key.
+fn is_successor(application: &Application, node_uid: &String, member: &Node) -> bool {
+    application.verify_applicant().is_ok_and(|(applicant, _)| {
+        member.get_node_uid() == Some(node_uid)
+            && member.address == applicant.address
+            && member.get_key().is_some_and(|key| *key != applicant.key)
+    })
 }
 
 impl Context {
@@ -116,7 +150,7 @@ impl Context {
         let pool = pool.and_then(|it| it.kubernetes.as_ref()).ok_or_else(|| {
             ClaimError::Refused(format!("pool {:?} has no `service_account`", claim.pool))
         })?;
-        if matches!(claim.fact, NodeFact::HasAgent(_)) {
+        if find_application(&claim.fact).is_some() {
             let pod = self.review_token(token).await?;
             require(pod.service_account == pool.service_account, || {
                 let (found, expected) = (&pod.service_account, &pool.service_account);
@@ -130,8 +164,12 @@ impl Context {
                 format!("the token is of another Node {name:?}")
             })?;
         }
-        let node = self.get_api()?.fetch_node(name).await;
-        let node = (node.map_err(ClaimError::Unavailable)?).filter(|it| it.uid == claim.node_uid);
+        let node = match claim.fact {
+            NodeFact::Exists => self.fetch_or_recall_node(strip_reused_name(name)).await?,
+            _ => (self.get_api()?.fetch_node(strip_reused_name(name)).await)
+                .map_err(ClaimError::Unavailable)?,
+        };
+        let node = node.filter(|it| it.uid == claim.node_uid);
         if claim.fact == NodeFact::IsDeleted {
             return require(node.is_none(), || format!("Node {name:?} exists"));
         }
@@ -139,10 +177,40 @@ impl Context {
         require(is_selected(&node, pool), || {
             format!("Node {name:?} lacks a label of the pool's `node_selector`")
         })?;
-        match &claim.fact {
-            NodeFact::HasAgent(application) => check_address(application, &node),
-            _ => Ok(()),
+        if let NodeFact::HasLostState {
+            application,
+            admission_serial,
+        } = &claim.fact
+        {
+            let is_member = inventory.find_node(name).is_some_and(|member| {
+                member.admission_serial == *admission_serial
+                    && is_successor(application, &claim.node_uid, member)
+            });
+            require(is_member && self.is_agent_stopped(name).await, || {
+                format!("the agent of node {name:?} may still run")
+            })?;
         }
+        find_application(&claim.fact).map_or(Ok(()), |it| check_address(it, &node))
+    }
+
+    /// Silence is no evidence, since the agent may be paused or cut off.
+    async fn is_agent_stopped(&self, name: &str) -> bool {
+        let call = self.try_call_node(name, RegistryRequest::GetRequiredSerial);
+        matches!(
+            timeout(CHECK_TIMEOUT, call).await,
+            Ok(Err(WireError::Transport(TransportError::Unreachable(_))))
+        )
+    }
+
+    /// While the API server fails, the watch's last report stands. It can only make a Node `missing`.
+    async fn fetch_or_recall_node(&self, name: &str) -> Result<Option<KubernetesNode>, ClaimError> {
+        let fetch = timeout(CHECK_TIMEOUT, self.get_api()?.fetch_node(name)).await;
+        let result = fetch.unwrap_or_else(|_| Err("the API server is silent".into()));
+        result.or_else(|cause| {
+            let nodes = self.get_state().kubernetes_nodes.borrow();
+            let node = nodes.as_ref().and_then(|nodes| nodes.get(name).cloned());
+            node.map(Some).ok_or(ClaimError::Unavailable(cause))
+        })
     }
 
     pub(super) async fn attest_claim(&self, claim: &NodeClaim, token: &str) -> RegistryResponse {
@@ -201,9 +269,22 @@ impl Context {
                 pool: pod.pool,
                 name,
                 node_uid,
-                fact: NodeFact::HasAgent(pod.application),
+                fact: NodeFact::HasAgent(pod.application.clone()),
             };
             let entry = self.get_inventory().find_node(&claim.name).cloned();
+            if let Some(member) = &entry
+                && is_successor(&pod.application, &claim.node_uid, member)
+            {
+                let fact = NodeFact::HasLostState {
+                    application: pod.application,
+                    admission_serial: member.admission_serial,
+                };
+                let claim = NodeClaim {
+                    fact,
+                    ..claim.clone()
+                };
+                self.submit_claim(claim, pod.token.clone()).await;
+            }
             let proposal = self.gather_attestations(claim.clone(), pod.token).await?;
             // The member that has the name is about to be terminated.
             match entry.filter(|node| node.retired.is_none()) {
@@ -228,30 +309,60 @@ impl Context {
         };
         loop {
             self.wait_until(|| find_registrar_index().is_some()).await;
-            let nodes = watch::Sender::new(KubernetesNodes::None);
+            let nodes = &self.get_state().kubernetes_nodes;
             let compare_periodically = async {
+                let mut unready_nodes = Vec::new();
                 while let Some(index) = find_registrar_index() {
                     sleep(COMPARISON_PERIOD * (1 + 3 * index as u32)).await;
                     let now = self.0.runtime.get_time();
                     let claims = (nodes.borrow().as_ref())
                         .filter(|_| self.is_active() && self.get_store().get_roster().is_some())
                         .map(|nodes| list_claims(&self.get_inventory(), nodes, now));
-                    futures::stream::iter(claims.unwrap_or_default())
-                        .for_each_concurrent(MAX_CONCURRENT_CLAIMS, |it| self.submit_claim(it))
-                        .await;
+                    let results = futures::stream::iter(claims.unwrap_or_default())
+                        .map(|suggestion| self.apply_suggestion(suggestion, &unready_nodes))
+                        .buffer_unordered(MAX_CONCURRENT_CLAIMS);
+                    unready_nodes = results.filter_map(std::future::ready).collect().await;
                 }
             };
-            run_with(compare_periodically, api.watch_nodes(&nodes)).await;
+            run_with(compare_periodically, api.watch_nodes(nodes)).await;
+            nodes.send_replace(None);
         }
     }
 
+    /// A new Node's agent usually joins before the Node is ready for other pods, and until then the Node is not listed.
+    /// Returns the `suggestion` of such a Node. `unready_nodes` has the earlier ones, which need no new request.
+    async fn apply_suggestion(
+        &self,
+        suggestion: Suggestion,
+        unready_nodes: &[Suggestion],
+    ) -> Option<Suggestion> {
+        let (claim, version) = &suggestion;
+        if unready_nodes.contains(&suggestion)
+            || version.is_some()
+                && (self
+                    .fetch_or_recall_node(strip_reused_name(&claim.name))
+                    .await)
+                    .is_ok_and(|node| node.is_some_and(|node| node.is_unready))
+        {
+            return Some(suggestion);
+        }
+        self.submit_claim(suggestion.0, String::new()).await;
+        None
+    }
+
     /// The next comparison repeats a claim that fails.
-    async fn submit_claim(&self, claim: NodeClaim) {
-        let (node, fact) = (claim.name.clone(), claim.fact.clone());
-        if let Ok(proposal) = self.gather_attestations(claim, String::new()).await
+    async fn submit_claim(&self, claim: NodeClaim, token: String) {
+        let node = claim.name.clone();
+        let fact = match claim.fact {
+            NodeFact::HasAgent(_) => "HasAgent",
+            NodeFact::Exists => "Exists",
+            NodeFact::IsDeleted => "IsDeleted",
+            NodeFact::HasLostState { .. } => "HasLostState",
+        };
+        if let Ok(proposal) = self.gather_attestations(claim, token).await
             && let RegistryResponse::Committed { .. } = self.answer_submission(proposal).await
         {
-            tracing::info!(target: "audit", node, ?fact, "applied the state of a Kubernetes Node");
+            tracing::info!(target: "audit", node, fact, "applied the state of a Kubernetes Node");
         }
     }
 }

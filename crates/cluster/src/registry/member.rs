@@ -10,8 +10,8 @@ use insitu_query::Micros;
 use insitu_query::time::{HOUR, MINUTE};
 use insitu_transport::TransportError;
 use insitu_trust::{
-    Applicant, Application, Inventory, LogRange, Node, NodeKey, PoolSetup, Proposal, TrustError,
-    Verifier,
+    Applicant, Application, LogRange, MemberState, NodeKey, PoolSetup, Proposal, SHUTDOWN_DURATION,
+    TrustError, Verifier,
 };
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -25,6 +25,8 @@ const STORE_PERIOD: Duration = Duration::from_secs(600);
 const FOUNDER_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a node leaves the proposal of a new charter to the registrars.
 const CHARTER_DELAY: Duration = Duration::from_secs(2);
+/// A node that still runs after `insitu node leave` returns this long before its gap would end.
+const RETURN_MARGIN: Micros = MINUTE;
 /// The largest difference between two time zones.
 const MAX_LEAD: Micros = 26 * HOUR;
 
@@ -64,42 +66,46 @@ impl Context {
         );
     }
 
-    /// This node's entry, unless another machine has its name.
-    fn find_own_entry<'a>(&self, inventory: &'a Inventory) -> Option<&'a Node> {
-        let identity = &self.get_store().get_credential().identity;
-        let own_key = identity.issuer.as_ref().map(|_| &identity.key);
-        let node = inventory.find_node(self.get_name());
-        node.filter(|node| node.get_key() == own_key && !node.is_expected())
-    }
-
-    /// A node stores its first roster when it is ready. So a fixed node was ready before if the one from its disk lists it.
-    fn is_listed(&self) -> bool {
-        let installed = self.get_store().get_installed_inventory();
-        let address = installed.find_node(self.get_name()).map(|it| &it.address);
-        self.get_store().get_roster().is_some_and(|roster| {
-            let entry = self.find_own_entry(&roster.inventory);
-            entry.is_some_and(|node| node.retired.is_none() && Some(&node.address) == address)
-        })
-    }
-
+    /// A fleet may start one node after the other, so a node that it may already list cannot wait for a majority.
     async fn admit_fixed_node(&self) -> Result<(), TrustError> {
-        let charter = self.get_store().get_charter();
+        let store = self.get_store();
+        let charter = store.get_charter();
         let founder_count = (charter.inventory.registry.as_ref()).map_or(0, |it| it.founder_count);
-        let mut founders = charter.inventory.nodes.iter().take(founder_count as usize);
-        if self.is_listed() || founders.any(|node| node.name == self.get_name()) {
-            // Every roster has this node. A fleet may start one node after the other, so it cannot wait for a majority.
+        let index = charter.inventory.find_index(self.get_name());
+        let is_founder = index.is_some_and(|index| index < founder_count as usize);
+        let is_pending = index.is_some_and(|index| charter.inventory.nodes[index].is_pending);
+        let proposal = Proposal::Charter(charter.as_bytes().to_vec());
+        let has_roster = || store.get_roster().is_some();
+        // A node stores its first roster when it is ready. So it was ready before if the one from its disk lists it.
+        let was_listed = has_roster() && store.is_listed();
+        if !is_founder && !was_listed {
+            return self.submit_proposal(proposal).await;
+        }
+        if self.is_registrar() {
             let wait_for_majority = async {
                 while !self.is_active() || self.confirm_roster(PHASE_TIMEOUT).await.is_none() {
                     sleep(RETRY_PERIOD / 5).await;
                 }
             };
-            if self.is_registrar() {
-                run_until(wait_for_majority, sleep(FOUNDER_TIMEOUT)).await;
-            }
-            return Ok(());
+            run_until(wait_for_majority, sleep(FOUNDER_TIMEOUT)).await;
+        } else if store.find_pending_charter().is_some() {
+            self.confirm_roster(PHASE_TIMEOUT).await;
         }
-        let proposal = Proposal::Charter(charter.as_bytes().to_vec());
-        self.submit_proposal(proposal).await
+        // A fleet is known to run with another address for this node, and only its nodes can tell whether it has a roster.
+        while is_pending && !has_roster() && !store.is_inventory_confirmed() {
+            sleep(RETRY_PERIOD / 5).await;
+        }
+        // Even if the roster has just adopted the entry, only the answer to a proposal shows that a majority requires it.
+        let has_moved = !store.is_listed();
+        if has_roster()
+            && (is_pending && !was_listed || store.has_pending_entry())
+            && (is_pending && has_moved || self.confirm_roster(PHASE_TIMEOUT).await.is_some())
+        {
+            let result = self.submit_proposal(proposal).await;
+            // `propose_charters` logs the refusal of new labels.
+            return if has_moved { result } else { Ok(()) };
+        }
+        Ok(())
     }
 
     async fn admit_pool_node(&self, setup: &PoolSetup) -> Result<(), TrustError> {
@@ -129,10 +135,14 @@ impl Context {
             key: credential.identity.key,
             log_range,
         };
-        let termination = inventory.find_termination(&applicant.name, &applicant.key);
-        let entry = self.find_own_entry(&inventory);
-        let is_current = entry.is_some_and(|node| node.address == setup.address);
-        let node = entry.or(termination.map(|record| &record.node)).cloned();
+        let (node, is_current) = match self.get_store().get_own_state(&inventory) {
+            MemberState::Active(_, node) => (Some(node.clone()), node.address == setup.address),
+            MemberState::Terminated(record) => (Some(record.node.clone()), false),
+            MemberState::Retired => {
+                return Err(TrustError(format!("node {:?} is retired", applicant.name)));
+            }
+            MemberState::Unknown | MemberState::Expected | MemberState::Superseded => (None, false),
+        };
         drop(inventory);
         let get_token = || setup.token.as_ref().map_err(Clone::clone);
         let proposal = match (&setup.service_account_token_path, &node) {
@@ -147,7 +157,11 @@ impl Context {
                 };
                 return self.submit_until_decided(build_request).await;
             }
-            (_, Some(node)) => Proposal::build_update(&applicant, node, &credential)?,
+            (_, Some(node)) => {
+                let token_id = node.enrolment.as_ref().map(|it| it.token_id);
+                let limit = token_id.and_then(|id| setup.token_limits.get(&id).copied());
+                Proposal::build_update(&applicant, node, limit, &credential)?
+            }
             (_, None) => Proposal::build_join(&applicant, get_token()?)?,
         };
         self.submit_proposal(proposal).await
@@ -226,7 +240,12 @@ impl Context {
             if !self.is_registrar() {
                 // The registrars make the first roster of their own charter.
                 self.wait_until(|| store.get_roster().is_some()).await;
-                sleep(CHARTER_DELAY).await;
+                // Until the roster has this node's new address or labels, queries take the old ones.
+                run_until(
+                    self.wait_until(|| store.has_pending_entry()),
+                    sleep(CHARTER_DELAY),
+                )
+                .await;
             }
             if let Some(charter) = find_new() {
                 proposed_serial = charter.inventory.serial;
@@ -248,42 +267,74 @@ impl Context {
         let lead = status
             .newest_time
             .map_or(0, |time| time.saturating_sub(now));
-        let is_known = status.notices.is_empty() || status.file_count == 0;
+        let is_known = status.notices.is_empty();
         Some(LogRange {
             oldest: is_known.then(|| status.oldest_time.unwrap_or(now).min(now)),
-            // In whole hours, so that it rarely changes.
+            // In few steps, so that it rarely changes.
             max_lead: match lead {
-                ..MINUTE => 0,
+                ..=0 => 0,
+                1..MINUTE => MINUTE,
                 _ => (lead.min(MAX_LEAD) + HOUR - 1) / HOUR * HOUR,
             },
         })
     }
 
-    /// Returns this node to the roster if an operator has taken it for gone, and widens its log range.
+    /// Compares this running agent with the roster: returns it if it is not listed, and widens its log range.
     async fn maintain_entry(&self, setup: &PoolSetup) {
-        let key = self.get_store().get_credential().identity.key;
-        let needs_return = || {
-            let inventory = self.get_inventory();
-            self.find_own_entry(&inventory).is_none()
-                && (inventory.find_termination(self.get_name(), &key))
-                    .is_some_and(|it| !it.has_left)
-        };
+        let store = self.get_store();
+        // The end of a shutdown after `insitu node leave`. It outlasts a record with a short `retention`.
+        let mut shutdown_end = Micros::MIN;
+        let mut previous_check = None;
         loop {
-            let next_check = Instant::now() + CHECK_PERIOD;
-            let (log_range, inventory) = (self.measure_log_range().await, self.get_inventory());
-            let entry = self
-                .find_own_entry(&inventory)
-                .filter(|node| node.retired.is_none());
-            let ranges = entry.map(LogRange::from_node).zip(log_range);
-            drop(inventory);
-            if needs_return() || ranges.is_some_and(|(known, new)| known.unite(new) != known) {
-                let log_range = log_range.unwrap_or_default();
-                if let Err(error) = self.submit_own_entry(setup, log_range).await {
-                    tracing::error!(%error, "the registrars refuse this node");
-                    sleep_until(next_check).await;
-                }
+            let started = Instant::now();
+            // No peer pings a node that is not listed, and those that this one knows may all be gone.
+            if previous_check.is_some_and(|time: Instant| {
+                time.elapsed() >= CHECK_PERIOD && !self.0.membership.has_pong_since(time)
+            }) {
+                self.confirm_roster(PHASE_TIMEOUT).await;
             }
-            run_until(self.wait_until(needs_return), sleep_until(next_check)).await;
+            previous_check = Some(started);
+            let (log_range, inventory) = (self.measure_log_range().await, self.get_inventory());
+            let state = store.get_own_state(&inventory);
+            let was_active = matches!(state, MemberState::Active(..));
+            let now = self.0.runtime.get_time();
+            let is_outdated = match state {
+                MemberState::Active(_, node) => {
+                    shutdown_end = Micros::MIN;
+                    let known = LogRange::from_node(node);
+                    log_range.is_some_and(|range| known.unite(range) != known)
+                }
+                MemberState::Terminated(record) if record.has_left => {
+                    let end = record.node.retired.unwrap_or(now);
+                    let leave_time = end.saturating_sub(LogRange::from_node(&record.node).max_lead);
+                    shutdown_end = leave_time.saturating_add(SHUTDOWN_DURATION - RETURN_MARGIN);
+                    now >= shutdown_end
+                }
+                MemberState::Terminated(_) | MemberState::Unknown | MemberState::Expected => {
+                    now >= shutdown_end
+                }
+                MemberState::Retired | MemberState::Superseded => false,
+            };
+            drop(inventory);
+            if is_outdated
+                && let Err(error) =
+                    (self.submit_own_entry(setup, log_range.unwrap_or_default())).await
+            {
+                tracing::error!(%error, "the registrars refuse this node");
+                sleep_until(started + CHECK_PERIOD).await;
+            }
+            let is_removed = || {
+                (was_active || is_outdated)
+                    && !matches!(
+                        store.get_own_state(&self.get_inventory()),
+                        MemberState::Active(..)
+                    )
+            };
+            run_until(
+                self.wait_until(is_removed),
+                sleep_until(started + CHECK_PERIOD),
+            )
+            .await;
         }
     }
 
@@ -292,9 +343,10 @@ impl Context {
         let remaining_percent = 50 + (self.0.runtime.get_random() % 10) as Micros;
         loop {
             let (inventory, credential) = (self.get_inventory(), self.get_store().get_credential());
-            let enrolment = self
-                .find_own_entry(&inventory)
-                .and_then(|it| it.enrolment.as_ref());
+            let enrolment = match self.get_store().get_own_state(&inventory) {
+                MemberState::Active(_, node) => node.enrolment.as_ref(),
+                _ => None,
+            };
             let pool = enrolment.and_then(|enrolment| inventory.find_pool(&enrolment.pool));
             let lifetime = pool.map(|pool| pool.certificate_lifetime);
             let remaining = (credential.identity.expiry).saturating_sub(self.0.runtime.get_time());

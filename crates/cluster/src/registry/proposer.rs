@@ -7,7 +7,10 @@ use super::{Context, PHASE_TIMEOUT};
 use futures::StreamExt;
 use insitu_protocol::registry::{RegistryRequest, RegistryResponse};
 use insitu_protocol::runtime::{JobKind, run_until};
-use insitu_trust::{Ballot, Batch, Commit, Inventory, Proposal, count_majority};
+use insitu_trust::{
+    Ballot, Batch, Commit, Decision, Inventory, Proposal, Roster, TrustError, count_majority,
+};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
@@ -119,9 +122,14 @@ impl Context {
         }
         let earlier_batch = promises.into_iter().flatten().max_by_key(|it| it.0);
         let is_own = earlier_batch.is_none();
-        let batch = earlier_batch.map_or_else(|| self.build_batch(pending), |it| it.1);
-        let mut decision = self.decide_batch(base, batch.clone()).await?;
-        let results = std::mem::take(&mut decision.results);
+        let (batch, decision, results) = match earlier_batch {
+            Some((_, batch)) => (
+                batch.clone(),
+                self.decide_batch(base, batch).await?,
+                Vec::new(),
+            ),
+            None => self.decide_own_batch(base, &inventory, pending).await?,
+        };
         let mut resulting_serial = serial - 1;
         if !is_own || !decision.is_empty() {
             let credential = self.get_store().get_credential();
@@ -142,7 +150,7 @@ impl Context {
             resulting_serial = serial;
         }
         if is_own {
-            for (submission, result) in pending.drain(..).rev().zip(results.into_iter().rev()) {
+            for (submission, result) in pending.drain(..).rev().zip(results) {
                 submission
                     .result
                     .send(result.map(|()| resulting_serial))
@@ -150,6 +158,33 @@ impl Context {
             }
         }
         Some(())
+    }
+
+    /// Also returns the result of each of `pending`, in reverse order.
+    async fn decide_own_batch(
+        &self,
+        base: Option<Arc<Roster>>,
+        inventory: &Inventory,
+        pending: &[Submission],
+    ) -> Option<(Batch, Decision, Vec<Result<(), TrustError>>)> {
+        let mut batch = self.build_batch(pending);
+        let mut allows_level_4 = false;
+        if (batch.proposals.iter()).any(|it| matches!(it, Proposal::Operator(_))) {
+            let is_done = |_: &str, response| Some(matches!(response, RegistryResponse::Done));
+            let answers =
+                self.gather_majority(inventory, RegistryRequest::CheckLevel4Rules, is_done);
+            allows_level_4 = !answers.await?.contains(&false);
+        }
+        let decide = self.run_job(JobKind::Compute, move |store| {
+            let credential = store.get_credential();
+            let refusals = batch.review(base.as_deref(), allows_level_4, &credential);
+            let mut decision = batch.decide(base.as_deref(), &credential);
+            let take_result =
+                |refusal: Option<_>| refusal.map(Err).or_else(|| decision.results.pop());
+            let results = refusals.into_iter().rev().map_while(take_result).collect();
+            Ok((batch, decision, results))
+        });
+        decide.await.ok()
     }
 
     /// The proposals of `pending` are its last ones. The first roster starts with this node's charter.

@@ -64,8 +64,12 @@ impl Context {
             let others = Vec::from_iter(names.filter(|name| *name != self.get_name()));
             let gather = self.gather_evidence(&others, started, &mut evidence);
             run_until(gather, sleep(PHASE_TIMEOUT)).await;
+            let gather = self.ask_former_registrars(&mut evidence);
+            run_until(gather, sleep(PHASE_TIMEOUT)).await;
+            let awaited_former = self.list_awaited_former_registrars(&evidence);
             let may_miss_roster = others.is_empty() || self.get_store().get_roster().is_none();
             if evidence.is_sufficient(&others)
+                && awaited_former.is_empty()
                 && inventory.list_registrars() == self.get_inventory().list_registrars()
                 && (!may_miss_roster || agent_start.elapsed() >= PING_TIMEOUT)
                 && self.activate(evidence.state.clone()).await
@@ -76,6 +80,7 @@ impl Context {
                 let awaited = others.iter().filter(|it| !evidence.answered.contains(**it));
                 tracing::warn!(
                     registrars = ?Vec::from_iter(awaited),
+                    former_registrars = ?awaited_former,
                     "this registrar cannot vote until it has heard from others, since its disk may be outdated"
                 );
             }
@@ -99,6 +104,38 @@ impl Context {
             {
                 merge_states(&mut evidence.state, state);
                 (evidence.active).extend((is_active && are_votes_ended).then(|| name.clone()));
+                evidence.answered.insert(name);
+            }
+        }
+    }
+
+    /// New registrars must not start a second roster. So one without a roster needs the answers of a majority of the
+    /// former ones, or of all that are not retired. Returns those that have not answered, unless it has that.
+    fn list_awaited_former_registrars(&self, evidence: &Evidence) -> Vec<String> {
+        let inventory = self.get_inventory();
+        let registry = (inventory.registry.as_ref()).filter(|_| inventory.roster_hash.is_none());
+        let names = registry.map_or(&[][..], |it| &it.former_registrars);
+        let (answered, mut awaited): (Vec<_>, Vec<_>) = (names.iter().cloned())
+            .partition(|name| name == self.get_name() || evidence.answered.contains(name));
+        awaited.retain(|name| {
+            answered.len() < count_majority(names.len())
+                && (inventory.find_node(name)).is_some_and(|node| node.retired.is_none())
+        });
+        awaited
+    }
+
+    async fn ask_former_registrars(&self, evidence: &mut Evidence) {
+        let inventory = self.get_inventory();
+        let mut names = self.list_awaited_former_registrars(evidence);
+        // An answer of a current registrar must come with its votes.
+        names.retain(|name| !inventory.is_registrar(name));
+        let mut responses = self.call_nodes(&names, &RegistryRequest::GetBallotState);
+        while !self.list_awaited_former_registrars(evidence).is_empty()
+            && let Some((name, response)) = responses.next().await
+        {
+            if let Some(RegistryResponse::BallotState { serial, .. }) = response
+                && self.pull_update(&name, serial).await
+            {
                 evidence.answered.insert(name);
             }
         }

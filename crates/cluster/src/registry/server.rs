@@ -140,6 +140,7 @@ impl Context {
                 batch,
             } => self.answer_ballot(node, serial, ballot, Some(batch)).await,
             RegistryRequest::Require { serial } => self.require_roster(node, serial).await,
+            RegistryRequest::CheckLevel4Rules => RegistryResponse::Done,
             RegistryRequest::GetBallotState => self.report_ballot_state().await,
             RegistryRequest::EnrolPod(pod) => self.enrol_pod(pod).await,
             RegistryRequest::SubmitPod(pod) => match self.review_application(pod).await {

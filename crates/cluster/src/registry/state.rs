@@ -1,5 +1,6 @@
 //! What one agent keeps in memory about the registrars, and as one.
 
+use crate::kubernetes::KubernetesNodes;
 use insitu_protocol::registry::BallotState;
 use insitu_trust::{Proposal, TrustError};
 use parking_lot::Mutex;
@@ -21,6 +22,8 @@ pub(crate) struct RegistryState {
     pub(super) first_roster_wait: OnceLock<Instant>,
     /// When this registrar last logged that it cannot confirm a Kubernetes Node.
     pub(super) last_api_warning: Mutex<Option<Instant>>,
+    /// What this registrar's watch has last reported.
+    pub(super) kubernetes_nodes: watch::Sender<KubernetesNodes>,
     /// The registrars with stored state that have had no newer inventory since the agent's start.
     pub compared_registrars: Mutex<BTreeSet<String>>,
     pub pulls: Pulls,

@@ -157,6 +157,7 @@ impl PoolFleet {
             store = store.with_pool_setup(PoolSetup {
                 address: address.to_string(),
                 token: Ok(self.token.clone()),
+                token_limits: BTreeMap::new(),
                 service_account_token_path: None,
             });
         }

@@ -9,9 +9,11 @@ use anyhow::{Context, bail, ensure};
 use insitu_protocol::registry::{PodApplication, RegistryRequest, RegistryResponse};
 use insitu_protocol::runtime::run_with;
 use insitu_trust::{
-    Applicant, Application, Credential, JoinToken, LogRange, NodeKey, PoolSetup, Proposal,
-    ROSTER_FILE_NAME, Role, Roster, TrustError, Visibility, get_current_time, write_atomically,
+    Applicant, Application, Credential, FORMER_ISSUER_CAUSE, JoinToken, LogRange, NodeKey,
+    PoolSetup, Proposal, ROSTER_FILE_NAME, Role, Roster, TrustError, Visibility, get_current_time,
+    write_atomically,
 };
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -19,6 +21,7 @@ use std::time::Duration;
 const WARNING_PERIOD: Duration = Duration::from_secs(10);
 /// A start that takes longer runs with the pool's stored settings, until the agent gets a newer inventory.
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(500);
+const TOKEN_LIMITS_FILE_NAME: &str = "token-limits.json";
 const CONFIG_COMMENT: &str =
     "# The settings of the node's pool. Each start of the agent writes this file again.\n";
 
@@ -36,7 +39,7 @@ pub struct PoolNode {
 pub struct PoolConfig {
     node: PoolNode,
     pub pool: String,
-    /// `None` if the pool has been removed.
+    /// `None` if the pool has been removed, or if the start could not store its settings.
     pub settings: Option<String>,
     /// Why the last attempt to apply newer settings failed.
     pub error: Option<String>,
@@ -87,16 +90,21 @@ impl PoolNode {
         };
         let config_path = directory.join(AGENT_CONFIG_FILE_NAME);
         // A pool that the operator has removed leaves its nodes their last settings.
-        let settings = inventory.find_pool(&pool).map(|pool| pool.settings.clone());
-        if let Some(settings) = &settings {
-            write_file(&config_path, self.build_config(settings)?.as_bytes())?;
+        let mut settings = inventory.find_pool(&pool).map(|pool| pool.settings.clone());
+        if let Some(text) = &settings
+            && !refresh_file(&config_path, self.build_config(text)?.as_bytes())?
+        {
+            // The agent applies them before it answers a query.
+            settings = None;
         }
-        write_file(
+        // The agent also has the stored roster's inventory, and catches up.
+        refresh_file(
             &directory.join(INVENTORY_FILE_NAME),
             roster.charter.as_bytes(),
         )?;
         let setup = PoolSetup {
             address: self.address.to_string(),
+            token_limits: self.update_token_limits(token.as_ref().ok()),
             token,
             service_account_token_path: self.service_account_token_path.clone(),
         };
@@ -107,6 +115,21 @@ impl PoolNode {
             error: None,
         };
         Ok((config_path, (setup, config)))
+    }
+
+    /// Adds the limit of `token` to the stored ones, since a return needs no token, and its file may be replaced.
+    fn update_token_limits(&self, token: Option<&JoinToken>) -> BTreeMap<u64, u32> {
+        let path = self.state_directory.join(TOKEN_LIMITS_FILE_NAME);
+        let bytes = std::fs::read(&path).unwrap_or_default();
+        let mut limits: BTreeMap<u64, u32> = serde_json::from_slice(&bytes).unwrap_or_default();
+        if let Some(JoinToken { grant, .. }) = token
+            && let Some(limit) = grant.max_node_count
+        {
+            limits.insert(grant.get_id(), limit);
+            let bytes = serde_json::to_vec(&limits).expect("the keys are numbers");
+            write_file(&path, &bytes).unwrap_or_else(|error| eprintln!("warning: {error}"));
+        }
+        limits
     }
 
     fn load_credential(&self, token: Option<&JoinToken>) -> anyhow::Result<Option<Credential>> {
@@ -130,7 +153,7 @@ impl PoolNode {
         Ok(Some(credential))
     }
 
-    /// A registrar's roster, for the pool's current settings, or else the stored one.
+    /// A registrar's roster, for the pool's current settings, or else the stored one. `None` if the node must enrol again.
     async fn find_roster(
         &self,
         credential: &Credential,
@@ -143,9 +166,13 @@ impl PoolNode {
             token_registrars.filter(|it| !registrars.contains(it)),
         ));
         let client = RegistryClient::new(credential, registrars).ok()?;
-        let fetched = client.fetch_roster(false, REFRESH_TIMEOUT).await.ok();
+        let fetched = client.fetch_roster(false, REFRESH_TIMEOUT).await;
+        if (fetched.as_ref()).is_err_and(|error| error.to_string().contains(FORMER_ISSUER_CAUSE)) {
+            return None;
+        }
         Some(
             fetched
+                .ok()
                 .filter(|it| it.inventory.serial > stored.inventory.serial)
                 .unwrap_or(stored),
         )
@@ -231,6 +258,17 @@ fn read_token(path: &Path) -> Result<JoinToken, TrustError> {
         |error: &dyn std::fmt::Display| TrustError(format!("{}: {error}", path.display()));
     let text = std::fs::read_to_string(path).map_err(|error| describe(&error))?;
     JoinToken::parse(&text).map_err(|error| describe(&error))
+}
+
+/// Like [`write_file`], but on a full disk it keeps an earlier file, and returns false.
+fn refresh_file(path: &Path, content: &[u8]) -> Result<bool, TrustError> {
+    match write_file(path, content) {
+        Err(error) if path.exists() => {
+            eprintln!("warning: {error}");
+            Ok(false)
+        }
+        result => result.map(|()| true),
+    }
 }
 
 /// Leaves an equal file alone, so that an agent can restart on a full disk.

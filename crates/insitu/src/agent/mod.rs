@@ -37,7 +37,7 @@ use tokio::sync::watch;
 use tokio::time::MissedTickBehavior;
 
 pub use enrolment::{PoolConfig, PoolNode};
-pub use pid_file::find_running_agent;
+pub use pid_file::{find_running_agent, is_unclaimed};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
 

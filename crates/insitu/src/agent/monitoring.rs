@@ -283,6 +283,10 @@ async fn get_readiness(State(monitor): State<Arc<Monitor>>) -> (StatusCode, &'st
     let status = &monitor.agent;
     let is_admitted = status.admitted.is_cancelled() && status.refusal.get().is_none();
     match is_admitted && status.joined.is_cancelled() && monitor.trust.is_inventory_confirmed() {
+        true if !monitor.trust.is_listed() => (
+            StatusCode::SERVICE_UNAVAILABLE,
+            "the inventory does not list this machine\n",
+        ),
         true => (StatusCode::OK, "ready\n"),
         false => (
             StatusCode::SERVICE_UNAVAILABLE,

@@ -69,3 +69,12 @@ pub fn find_running_agent(state_directory: &Path) -> Option<Pid> {
     };
     Pid::from_raw(std::io::read_to_string(file).ok()?.trim().parse().ok()?)
 }
+
+/// Whether it is certain that no agent runs with `state_directory`. One that cannot write there holds no lock.
+pub fn is_unclaimed(state_directory: &Path) -> bool {
+    let path = state_directory.join(FILE_NAME);
+    let file = File::options().read(true).write(true).open(path);
+    file.is_ok_and(|file| {
+        file.try_lock_shared().is_ok() && file.metadata().is_ok_and(|it| it.len() > 0)
+    })
+}

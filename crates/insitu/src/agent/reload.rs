@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::signal::unix::Signal;
 use tokio::sync::{Notify, watch};
 
@@ -36,6 +36,7 @@ const THREAD_KEYS: [&str; 3] = [
     "limits.nice",
 ];
 const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
+const ADOPTION_TIMEOUT: Duration = Duration::from_secs(5);
 const LABEL_POLL_PERIOD: Duration = Duration::from_millis(2);
 
 /// The current store. A snapshot of an earlier one stays valid.
@@ -285,8 +286,22 @@ impl Reloader {
         });
         let config = pool_config.unwrap_or_else(|| AgentFile::load(&self.path))?;
         self.trust.reload_inventory()?;
+        self.wait_for_roster();
         self.apply_config(config)?;
         self.apply_inventory()
+    }
+
+    /// The store takes its labels from the roster, so a reload is not done before the registrars have adopted new ones.
+    fn wait_for_roster(&self) {
+        let deadline = Instant::now() + ADOPTION_TIMEOUT;
+        while self.trust.has_pending_entry() {
+            if Instant::now() >= deadline {
+                return tracing::warn!(
+                    "the node's new labels or address apply only once the registrars adopt its inventory"
+                );
+            }
+            std::thread::sleep(LABEL_POLL_PERIOD);
+        }
     }
 
     fn apply_config(&mut self, mut config: AgentFile) -> anyhow::Result<()> {

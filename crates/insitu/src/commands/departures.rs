@@ -1,5 +1,6 @@
 //! `insitu node leave` and `insitu node reconcile`: the evidence that a pool's machine is gone.
 
+use crate::agent::is_unclaimed;
 use crate::config::{ClientSetup, Name};
 use crate::deployment::CREDENTIAL_FILE_NAME;
 use crate::registry_client::{REGISTRAR_TIMEOUT, RegistryClient, list_registrars};
@@ -8,22 +9,19 @@ use anyhow::{Context, ensure};
 use futures::StreamExt;
 use insitu_client::ClientInventory;
 use insitu_protocol::registry::{RegistryRequest, RegistryResponse, send_registry_request};
-use insitu_query::Micros;
-use insitu_query::time::MINUTE;
 use insitu_trust::{
-    Applicant, Credential, Inventory, LogRange, Node, OperatorAction, Proposal, ROSTER_FILE_NAME,
-    Role, Roster, get_current_time,
+    Applicant, Credential, Inventory, LogRange, MemberState, Node, OperatorAction, Proposal,
+    ROSTER_FILE_NAME, Role, Roster, SHUTDOWN_DURATION, format_reused_name, get_current_time,
 };
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// How long a node may take to show that it runs.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_CONCURRENT_CONNECTIONS: usize = 256;
-/// How long an autoscaler may still list a machine that has left.
-const SHUTDOWN_DURATION: Micros = 15 * MINUTE;
+const RETRY_PERIOD: Duration = Duration::from_millis(250);
 
 pub async fn leave_pool(state_directory: &Path) -> anyhow::Result<ExitStatus> {
     let context = "--state-directory must be that of an agent that has joined with a token";
@@ -37,13 +35,16 @@ pub async fn leave_pool(state_directory: &Path) -> anyhow::Result<ExitStatus> {
         .await?
         .inventory;
     let (name, key) = (&credential.identity.name, credential.identity.key);
-    let Some(node) = inventory
-        .find_node(name)
-        .filter(|node| node.get_key() == Some(&key))
-    else {
+    let MemberState::Active(_, node) = inventory.get_member_state(name, Some(&key)) else {
         println!("node {name:?} is not a member");
         return Ok(ExitStatus::Complete);
     };
+    ensure!(
+        !is_disk_copy(&client, node, state_directory).await,
+        "node {name:?} runs at {} with another state directory, so {} is a copy, and nothing is changed",
+        node.address,
+        state_directory.display()
+    );
     let request = RegistryRequest::GetLogRange;
     let ask_agent = send_registry_request(&client.network, (name, &node.address), &request);
     let known_range = LogRange::from_node(node);
@@ -56,18 +57,39 @@ pub async fn leave_pool(state_directory: &Path) -> anyhow::Result<ExitStatus> {
             key,
             log_range,
         };
-        let update = Proposal::build_update(&applicant, node, &credential)?;
+        let update = Proposal::build_update(&applicant, node, None, &credential)?;
         client.submit_proposal(update, REGISTRAR_TIMEOUT).await?;
     }
-    let proposal = Proposal::build_leave(node, get_current_time(), &credential)?;
-    client.submit_proposal(proposal, REGISTRAR_TIMEOUT).await?;
     let pool = node.enrolment.as_ref().map_or("", |it| &it.pool);
+    // Unlike a termination, a retirement does not record that the machine still has to shut down.
+    let end = get_current_time()
+        + if is_ephemeral(&inventory, pool) {
+            0
+        } else {
+            SHUTDOWN_DURATION
+        };
+    let proposal = Proposal::build_leave(node, end, &credential)?;
+    client.submit_proposal(proposal, REGISTRAR_TIMEOUT).await?;
     println!("node {name:?} is {}", describe_removal(&inventory, pool));
     Ok(ExitStatus::Complete)
 }
 
+/// Whether the member's agent answers, while no agent has `state_directory`.
+async fn is_disk_copy(client: &RegistryClient, node: &Node, state_directory: &Path) -> bool {
+    if !is_unclaimed(state_directory) {
+        return false;
+    }
+    let request = RegistryRequest::GetRequiredSerial;
+    let call = send_registry_request(&client.network, (&node.name, &node.address), &request);
+    matches!(timeout(ANSWER_TIMEOUT, call).await, Ok(Ok(_))) && is_unclaimed(state_directory)
+}
+
+fn is_ephemeral(inventory: &Inventory, pool: &str) -> bool {
+    inventory.find_pool(pool).is_some_and(|it| it.is_ephemeral)
+}
+
 fn describe_removal(inventory: &Inventory, pool: &str) -> &'static str {
-    match inventory.find_pool(pool).is_some_and(|it| it.is_ephemeral) {
+    match is_ephemeral(inventory, pool) {
         true => "terminated",
         false => "retired",
     }
@@ -114,14 +136,34 @@ pub async fn reconcile_pool(
     let client = &RegistryClient::new(&setup.credential, registrars)?;
     let roster = client.fetch_roster(true, REGISTRAR_TIMEOUT).await?;
     let inventory = &roster.inventory;
+    let now = get_current_time();
+    // A machine that has left is still listed while it shuts down. After that, one with a retired name is a new one.
+    for node in inventory
+        .nodes
+        .iter()
+        .filter(|it| it.retired.is_some_and(|end| end <= now))
+    {
+        if names.remove(&node.name) {
+            names.insert(format_reused_name(&node.name));
+        }
+    }
     let is_unlisted = |node: &&Node| {
         node.enrolment.as_ref().is_some_and(|it| it.pool == pool) && !names.contains(&node.name)
     };
     let check_node = async |node: &Node| {
-        let exchange = client
-            .network
-            .exchange_inventory(&node.name, &node.address, None);
-        let is_running = matches!(timeout(ANSWER_TIMEOUT, exchange).await, Ok(Ok(_)));
+        // An agent that restarts refuses connections for a moment.
+        let wait_for_answer = async {
+            let network = &client.network;
+            while (network
+                .exchange_inventory(&node.name, &node.address, None)
+                .await)
+                .is_err()
+            {
+                sleep(RETRY_PERIOD).await;
+            }
+        };
+        let is_running =
+            !node.is_expected() && timeout(ANSWER_TIMEOUT, wait_for_answer).await.is_ok();
         (node.name.clone(), is_running)
     };
     let checks = futures::stream::iter(inventory.list_active_nodes().filter(is_unlisted));
@@ -139,9 +181,8 @@ pub async fn reconcile_pool(
         )
     };
     let (spared, absent) = (select_names(true), select_names(false));
-    let earliest_shutdown = Some(get_current_time() - SHUTDOWN_DURATION);
     let records = inventory.terminations.records.iter();
-    let stopping = records.filter(|it| it.has_left && it.node.retired > earliest_shutdown);
+    let stopping = records.filter(|it| it.has_left && it.get_gap_end() > Some(now));
     for node in inventory.nodes.iter().chain(stopping.map(|it| &it.node)) {
         names.remove(&node.name);
     }
@@ -152,12 +193,20 @@ pub async fn reconcile_pool(
     };
     client.submit_action(&action, &roster).await?;
     let removal = describe_removal(inventory, &pool);
-    absent.iter().for_each(|name| println!("{removal} {name}"));
+    let has_joined = |name: &&String| {
+        inventory
+            .find_node(name)
+            .is_some_and(|it| !it.is_expected())
+    };
+    let (removed, unexpected): (Vec<_>, Vec<_>) =
+        (absent.iter()).partition(|name| is_ephemeral(inventory, &pool) || has_joined(name));
+    removed.iter().for_each(|name| println!("{removal} {name}"));
+    (unexpected.iter()).for_each(|name| println!("terminated {name}: it has never joined"));
     (names.iter()).for_each(|name| println!("missing {name}: it has not joined"));
     (spared.iter()).for_each(|name| println!("spared {name}: it is not listed, but answers"));
     println!(
         "pool {pool:?}: {} {removal}, {} newly missing, {} spared",
-        absent.len(),
+        removed.len(),
         names.len(),
         spared.len()
     );

@@ -64,7 +64,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
     }
     let registrars = nodes.iter().filter(|settings| settings.is_registrar);
     let registrars = registrars.map(|settings| settings.node.name.clone());
-    set_registry(&mut deployment, registrars.collect(), pools)?;
+    set_registry(&mut deployment, registrars.collect(), pools).await?;
     check_releases(&deployment).await?;
     check_new_names(&deployment).await?;
     check_moves(&deployment, is_fleet_running).await?;

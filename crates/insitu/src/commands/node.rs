@@ -6,8 +6,8 @@ use crate::ExitStatus;
 use crate::config::Name;
 use crate::deployment::{DEFAULT_NODE_LIFETIME, Deployment};
 use crate::fleet::{check_directory, deliver_inventory, fetch_log_times, pull_inventory};
-use crate::registrars::{check_new_names, retire_pool_nodes};
-use anyhow::{Context, bail, ensure};
+use crate::registrars::{check_new_names, check_retirements, retire_pool_nodes};
+use anyhow::{Context, ensure};
 use insitu_query::Micros;
 use insitu_query::time::{HOUR, Window, parse_duration};
 use insitu_trust::{format_time, get_current_time};
@@ -177,12 +177,8 @@ async fn add_node(deployment: &mut Deployment, node: NewNode) -> anyhow::Result<
 }
 
 async fn retire_nodes(deployment: &mut Deployment, names: &[String]) -> anyhow::Result<ExitStatus> {
+    check_retirements(deployment, names).await?;
     let inventory = &deployment.inventory;
-    if let Some(name) = names.iter().find(|name| inventory.is_registrar(name)) {
-        bail!(
-            "node {name:?} is a registrar: first give its role to another node in the inventory file, and run `insitu init` and `insitu node publish`"
-        );
-    }
     let is_fixed =
         |name: &String| inventory.registry.is_none() || inventory.find_node(name).is_some();
     let (names, pool_names): (Vec<_>, Vec<_>) = names.iter().cloned().partition(is_fixed);

@@ -26,6 +26,14 @@ struct NodeObject {
 #[serde(default)]
 struct NodeStatus {
     addresses: Vec<NodeAddress>,
+    conditions: Vec<NodeCondition>,
+}
+
+#[derive(Deserialize)]
+struct NodeCondition {
+    #[serde(rename = "type")]
+    kind: String,
+    status: String,
 }
 
 #[derive(Deserialize)]
@@ -39,7 +47,8 @@ fn convert_node(metadata: Metadata) -> (String, KubernetesNode) {
         uid: metadata.uid,
         labels: metadata.labels,
         creation_time: creation_time.map_or(0, jiff::Timestamp::as_microsecond),
-        addresses: Vec::new(),
+        version: metadata.resource_version,
+        ..KubernetesNode::default()
     };
     (metadata.name, node)
 }
@@ -86,6 +95,8 @@ impl ApiClient {
         let (found_name, mut node) = convert_node(object.metadata);
         anyhow::ensure!(found_name == name, "the response is not Node {name:?}");
         node.addresses = Vec::from_iter(object.status.addresses.into_iter().map(|it| it.address));
+        node.is_unready =
+            (object.status.conditions.iter()).any(|it| it.kind == "Ready" && it.status != "True");
         Ok(Some(node))
     }
 }

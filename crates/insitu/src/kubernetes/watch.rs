@@ -23,7 +23,7 @@ pub struct Metadata {
     pub labels: BTreeMap<String, String>,
     pub annotations: Annotations,
     pub creation_timestamp: Option<String>,
-    resource_version: String,
+    pub resource_version: String,
 }
 
 #[derive(Default, Deserialize)]

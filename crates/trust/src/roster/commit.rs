@@ -308,7 +308,22 @@ impl<'a> Update<'a> {
     }
 }
 
+fn decode_snapshot(bytes: &[u8]) -> Result<(Endorsement, State<'_>), TrustError> {
+    let ((format, endorsement), body): ((u8, Endorsement), _) = postcard::take_from_bytes(bytes)
+        .map_err(|error| TrustError::with_cause("invalid roster", error))?;
+    if format != SNAPSHOT_FORMAT || endorsement.header.state_hash != hash_bytes(body) {
+        return Err(TrustError("invalid roster: its hash is wrong".into()));
+    }
+    Ok((endorsement, decode(body)?))
+}
+
 impl Roster {
+    /// Whether `bytes` are an undamaged snapshot of another authority than the one that issued `credential`.
+    pub(crate) fn is_foreign_snapshot(bytes: &[u8], credential: &Credential) -> bool {
+        decode_snapshot(bytes)
+            .is_ok_and(|(_, state)| SignedInventory::parse(state.charter, credential).is_err())
+    }
+
     pub fn encode_snapshot(&self) -> Vec<u8> {
         let mut bytes = encode(&(SNAPSHOT_FORMAT, &self.endorsement));
         bytes.extend(encode_state(&self.inventory, Some(&self.charter)));
@@ -317,13 +332,7 @@ impl Roster {
 
     /// Accepts `bytes` if a majority of the registrars of the authority that issued `credential` has signed them.
     pub fn parse_snapshot(bytes: &[u8], credential: &Credential) -> Result<Roster, TrustError> {
-        let ((format, endorsement), body): ((u8, Endorsement), _) =
-            postcard::take_from_bytes(bytes)
-                .map_err(|error| TrustError::with_cause("invalid roster", error))?;
-        if format != SNAPSHOT_FORMAT || endorsement.header.state_hash != hash_bytes(body) {
-            return Err(TrustError("invalid roster: its hash is wrong".into()));
-        }
-        let state: State<'_> = decode(body)?;
+        let (endorsement, state) = decode_snapshot(bytes)?;
         let charter = SignedInventory::parse(state.charter, credential)?;
         let registry = charter.inventory.registry.clone().unwrap_or_default();
         let mut voters = KnownVoters::default();

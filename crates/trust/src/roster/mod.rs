@@ -9,6 +9,7 @@ mod attestation;
 mod commit;
 mod operation;
 mod proposal;
+mod review;
 
 pub use attestation::{Application, Attestation, NodeClaim, NodeFact};
 pub use commit::{Ballot, Commit, Update, Vote};

@@ -12,7 +12,7 @@ const SLOT_QUARANTINE: i64 = 60_000_000;
 /// Beyond this many, the oldest records expire early.
 const MAX_TERMINATION_COUNT: usize = 30_000;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Operation {
     AdoptCharter(Vec<u8>),
     /// Adds a node of a pool, or an expected machine. It takes the place of an expected machine with its name.
@@ -38,12 +38,15 @@ pub(super) enum Operation {
 }
 
 /// A roster while one change is applied to it.
+#[derive(Clone)]
 pub(super) struct Draft<'a> {
     pub inventory: Inventory,
     /// `None` before the first change.
     pub charter: Option<Arc<SignedInventory>>,
     pub time: i64,
     pub credential: &'a Credential,
+    /// See [`super::Proposal::Level4Rules`].
+    pub has_level_4_rules: bool,
     /// The slots that were free at the start of this change, once an admission has needed them.
     free_slots: Option<Vec<usize>>,
 }
@@ -63,6 +66,7 @@ impl<'a> Draft<'a> {
             inventory: inventory.map(Arc::unwrap_or_clone).unwrap_or_default(),
             charter,
             time: 0,
+            has_level_4_rules: false,
             free_slots: None,
             credential,
         }

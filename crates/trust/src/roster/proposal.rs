@@ -8,8 +8,8 @@ use crate::signature::{
 };
 use crate::token::TokenGrant;
 use crate::{
-    Credential, Enrolment, JoinToken, Node, OPERATOR_USER, SignedInventory, Signer, TrustError,
-    request,
+    Credential, Enrolment, JoinToken, MemberState, Node, OPERATOR_USER, SignedInventory, Signer,
+    Termination, TrustError, request,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::HashSet;
@@ -37,6 +37,8 @@ pub enum Proposal {
         claim: NodeClaim,
         attestations: Vec<Attestation>,
     },
+    /// As the first of a batch: a terminated node can be retired, and a machine that has not joined never is by its absence.
+    Level4Rules,
 }
 
 /// What a pool's node states about itself.
@@ -112,14 +114,15 @@ impl Proposal {
         })
     }
 
-    /// `node` is the applicant's entry, or that of its termination.
+    /// `node` is the applicant's entry, or that of its termination. `max_node_count` is that of the token that it has joined with.
     pub fn build_update(
         applicant: &Applicant,
         node: &Node,
+        max_node_count: Option<u32>,
         credential: &Credential,
     ) -> Result<Proposal, TrustError> {
         let key = parse_private_key(&credential.private_key)?;
-        let value = (applicant, node.admission_serial);
+        let value = (applicant, node.admission_serial, max_node_count);
         Ok(Proposal::Update(sign_value(Purpose::Update, &value, &key)))
     }
 
@@ -177,6 +180,7 @@ impl Batch {
     /// Judges the proposals as the change after `base`. The result depends on nothing else, so all registrars agree.
     pub fn decide(&self, base: Option<&Roster>, credential: &Credential) -> Decision {
         let mut draft = Draft::new(base, self.time, credential);
+        draft.has_level_4_rules = self.proposals.first() == Some(&Proposal::Level4Rules);
         let mut operations = Vec::new();
         let mut judge = |proposal| {
             for operation in draft.judge_proposal(proposal)? {
@@ -242,9 +246,10 @@ pub(super) fn check_text(kind: &str, text: &str) -> Result<(), TrustError> {
 
 impl Draft<'_> {
     /// The operations that make `proposal` hold. There are none if it holds already.
-    fn judge_proposal(&self, proposal: &Proposal) -> Result<Vec<Operation>, TrustError> {
+    pub(super) fn judge_proposal(&self, proposal: &Proposal) -> Result<Vec<Operation>, TrustError> {
         let operation = match proposal {
             Proposal::Charter(bytes) => self.judge_charter(bytes)?,
+            Proposal::Level4Rules => None,
             _ if self.charter.is_none() => return refuse("the fleet has no roster yet".into()),
             Proposal::Join { grant, applicant } => {
                 let (grant, applicant) = parse_join(grant, applicant, self.credential)?;
@@ -324,19 +329,30 @@ impl Draft<'_> {
             _ => {}
         }
         let token_id = grant.get_id();
-        let enrolments = (self.inventory.list_active_nodes()).flat_map(|node| &node.enrolment);
-        let node_count = enrolments.filter(|it| it.token_id == token_id).count();
-        if (grant.max_node_count).is_some_and(|limit| node_count >= limit as usize) {
-            return refuse(format!(
-                "the join token of pool {pool:?} is at its limit of {node_count} nodes"
-            ));
-        }
+        self.check_token_limit(pool, token_id, grant.max_node_count)?;
         let enrolment = Enrolment {
             pool: pool.clone(),
             token_id,
             ..Enrolment::default()
         };
         self.build_admission(applicant, enrolment).map(Some)
+    }
+
+    /// Fails unless the token has room for another node.
+    pub(super) fn check_token_limit(
+        &self,
+        pool: &str,
+        token_id: u64,
+        max_node_count: Option<u32>,
+    ) -> Result<(), TrustError> {
+        let enrolments = (self.inventory.list_active_nodes()).flat_map(|node| &node.enrolment);
+        let node_count = enrolments.filter(|it| it.token_id == token_id).count();
+        match max_node_count.is_some_and(|limit| node_count >= limit as usize) {
+            true => refuse(format!(
+                "the join token of pool {pool:?} is at its limit of {node_count} nodes"
+            )),
+            false => Ok(()),
+        }
     }
 
     /// Only an attested claim admits a node to such a pool.
@@ -383,38 +399,34 @@ impl Draft<'_> {
         let (applicant, serial): (Applicant, u64) = decode_value(Purpose::Update, signed)?;
         verify_signature(Purpose::Update, signed, &applicant.key)?;
         let name = &applicant.name;
-        match self.find_node(name).filter(|(_, it)| !it.is_expected()) {
-            Some((_, node)) if node.retired.is_some() => {
-                refuse(format!("node {name:?} is retired"))
-            }
-            Some((_, node)) if node.get_key() != Some(&applicant.key) => {
+        match self.inventory.get_member_state(name, Some(&applicant.key)) {
+            MemberState::Retired => refuse(format!("node {name:?} is retired")),
+            MemberState::Superseded => {
                 refuse(format!("another machine has taken the name {name:?}"))
             }
             // A copy of a machine's disk would otherwise take the original's place unnoticed.
-            Some((_, node)) if node.address != applicant.address => refuse(format!(
+            MemberState::Active(_, node) if node.address != applicant.address => refuse(format!(
                 "node {name:?} is a member at {}; to move it, run `insitu node leave` first, and for a copy of its disk, empty the state directory",
                 node.address
             )),
-            Some((index, node)) => {
+            MemberState::Active(index, node) => {
                 let known = LogRange::from_node(node);
                 let range = known.unite(applicant.log_range);
                 Ok((range != known).then_some(Operation::SetLogRange { index, range }))
             }
-            None => {
-                let record = self.inventory.find_termination(name, &applicant.key);
-                let node = record.map(|record| &record.node);
-                let node = node.filter(|node| node.admission_serial == serial);
-                let Some((node, enrolment)) =
-                    node.and_then(|it| Some((it, it.enrolment.as_ref()?)))
-                else {
-                    return refuse(format!("node {name:?} needs a join token"));
-                };
+            MemberState::Terminated(Termination { node, .. })
+                if node.admission_serial == serial
+                    && let Some(enrolment) = &node.enrolment =>
+            {
                 self.refuse_kubernetes_pool(&enrolment.pool)?;
                 let applicant = Applicant {
                     log_range: LogRange::from_node(node).unite(applicant.log_range),
                     ..applicant
                 };
                 (self.build_admission(&applicant, Enrolment::clone(enrolment))).map(Some)
+            }
+            MemberState::Terminated(_) | MemberState::Unknown | MemberState::Expected => {
+                refuse(format!("node {name:?} needs a join token"))
             }
         }
     }
@@ -423,14 +435,18 @@ impl Draft<'_> {
         let (name, key, serial, time): (String, PublicKey, u64, i64) =
             decode_value(Purpose::Leave, signed)?;
         verify_signature(Purpose::Leave, signed, &key)?;
-        match self.find_node(&name) {
-            Some((index, node)) if node.get_key() == Some(&key) && node.retired.is_none() => {
-                match node.admission_serial == serial {
-                    true => Ok(Some(self.build_removal(index, time, true))),
-                    false => refuse(format!("node {name:?} has joined again since it left")),
-                }
+        match self.inventory.get_member_state(&name, Some(&key)) {
+            MemberState::Active(index, node) if node.admission_serial == serial => {
+                Ok(Some(self.build_removal(index, time, true)))
             }
-            _ => Ok(None),
+            MemberState::Active(..) => {
+                refuse(format!("node {name:?} has joined again since it left"))
+            }
+            MemberState::Unknown
+            | MemberState::Expected
+            | MemberState::Terminated(_)
+            | MemberState::Retired
+            | MemberState::Superseded => Ok(None),
         }
     }
 
@@ -439,7 +455,9 @@ impl Draft<'_> {
         let node = &self.inventory.nodes[index as usize];
         let end = self.compute_end(node, time);
         let pool = (node.enrolment.as_ref()).and_then(|it| self.inventory.find_pool(&it.pool));
-        match pool.is_some_and(|pool| pool.is_ephemeral) {
+        match pool.is_some_and(|pool| pool.is_ephemeral)
+            || (self.has_level_4_rules && node.is_expected())
+        {
             true => Operation::Terminate {
                 index,
                 end,
@@ -451,6 +469,34 @@ impl Draft<'_> {
 
     fn compute_end(&self, node: &Node, time: i64) -> i64 {
         (time.max(self.time)).saturating_add(LogRange::from_node(node).max_lead.max(0))
+    }
+
+    /// Gives each of `names` that was terminated up to roster `serial` its entry back, and retires that.
+    fn retire_terminated_nodes(
+        &self,
+        names: &[String],
+        serial: u64,
+    ) -> Result<Vec<Operation>, TrustError> {
+        let (mut draft, mut operations) = (self.clone(), Vec::new());
+        for name in names {
+            let record = self.inventory.find_last_termination(name);
+            let Some(record @ Termination { node, .. }) = record
+                .filter(|it| it.node.admission_serial <= serial && draft.find_node(name).is_none())
+            else {
+                continue;
+            };
+            let admission = Operation::Admit {
+                name: name.clone(),
+                address: node.address.clone(),
+                enrolment: node.enrolment.as_deref().cloned().unwrap_or_default(),
+                oldest_log: node.oldest_log,
+            };
+            draft.apply_operation(&admission)?;
+            let (index, _) = draft.find_node(name).expect("it has just been admitted");
+            let end = record.get_gap_end().unwrap_or(self.time);
+            operations.extend([admission, Operation::Retire { index, end }]);
+        }
+        Ok(operations)
     }
 
     fn judge_operator_request(&self, signed: &[u8]) -> Result<Vec<Operation>, TrustError> {
@@ -480,7 +526,11 @@ impl Draft<'_> {
                     index,
                     end: self.compute_end(node, self.time),
                 };
-                return Ok(select_nodes(&names).into_iter().map(retire).collect());
+                let mut operations = Vec::from_iter(select_nodes(&names).into_iter().map(retire));
+                if self.has_level_4_rules {
+                    operations.extend(self.retire_terminated_nodes(&names, serial)?);
+                }
+                return Ok(operations);
             }
             OperatorAction::Retire(_) => {
                 return refuse("only the authority can retire a node".into());

@@ -192,7 +192,11 @@ impl TrustStore {
     }
 
     /// Reads the credential file, and returns whether it was renewed. On an error the old credential stays.
+    /// A pool's node renews its own, so its file can only be older.
     pub fn reload_credential(&self) -> Result<bool, TrustError> {
+        if self.get_pool_setup().is_some() {
+            return self.store_credential().map(|()| false);
+        }
         let (old, new) = (
             self.get_credential(),
             Credential::load(&self.paths.credential, Role::Node)?,

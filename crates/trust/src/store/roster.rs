@@ -2,11 +2,11 @@
 
 use super::TrustStore;
 use crate::{
-    CertificateChain, Commit, Credential, JoinToken, Node, NodeKey, Roster, SignedInventory,
-    TrustError, Update, Verifier, Visibility, write_atomically,
+    CertificateChain, Commit, Credential, Inventory, JoinToken, MemberState, Node, NodeKey, Roster,
+    SignedInventory, TrustError, Update, Verifier, Visibility, write_atomically,
 };
 use parking_lot::{Mutex, RwLock};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -20,6 +20,8 @@ pub struct PoolSetup {
     pub address: String,
     /// Only a node that the roster has no record of needs it.
     pub token: Result<JoinToken, TrustError>,
+    /// The `max_node_count` of each token that this machine has had, by its ID. The roster has no limits.
+    pub token_limits: BTreeMap<u64, u32>,
     /// In a Kubernetes pool. The kubelet replaces the file before the token expires.
     pub service_account_token_path: Option<PathBuf>,
 }
@@ -77,10 +79,48 @@ impl TrustStore {
                 .filter(|it| it.get_key() == Some(&identity.key) && it.address == setup.address))
             .or(self.installed.nodes.first())
             .cloned(),
-            None => entry
-                .or(self.get_charter().inventory.find_node(&identity.name))
-                .cloned(),
+            // The roster gets a new address only once the agent listens there.
+            None => match self.get_charter().inventory.find_node(&identity.name) {
+                Some(node) => Some(Node {
+                    address: node.address.clone(),
+                    ..entry.unwrap_or(node).clone()
+                }),
+                None => entry.cloned(),
+            },
         }
+    }
+
+    /// What `inventory` says about this machine.
+    pub fn get_own_state<'a>(&self, inventory: &'a Inventory) -> MemberState<'a> {
+        let identity = &self.get_credential().identity;
+        let key = identity.issuer.as_ref().map(|_| &identity.key);
+        inventory.get_member_state(&identity.name, key)
+    }
+
+    /// Whether the current inventory leads queries to this machine.
+    pub fn is_listed(&self) -> bool {
+        let inventory = self.get_inventory();
+        let MemberState::Active(_, node) = self.get_own_state(&inventory) else {
+            return false;
+        };
+        (self.installed.find_node(&node.name)).is_some_and(|it| it.address == node.address)
+    }
+
+    /// Whether the roster has another address or other labels for this fixed node than a charter that it has yet to adopt.
+    pub fn has_pending_entry(&self) -> bool {
+        let name = &self.get_credential().identity.name;
+        let Some((charter, roster)) = self.find_pending_charter().zip(self.get_roster()) else {
+            return false;
+        };
+        let entries = (charter.inventory.find_node(name)).zip(roster.inventory.find_node(name));
+        entries.is_some_and(|(new, old)| new.address != old.address || new.labels != old.labels)
+    }
+
+    /// Whether the state directory has the roster of an earlier authority. It reads the file.
+    pub fn has_foreign_roster(&self) -> bool {
+        let is_foreign =
+            |bytes: Vec<u8>| Roster::is_foreign_snapshot(&bytes, &self.get_credential());
+        std::fs::read(&self.roster.path).is_ok_and(is_foreign)
     }
 
     pub fn get_pool_setup(&self) -> Option<&PoolSetup> {
@@ -196,7 +236,7 @@ impl TrustStore {
         self.roster.path.with_file_name(name)
     }
 
-    /// Stores and uses a renewed certificate of a pool's node.
+    /// Uses a renewed certificate of a pool's node, also if it cannot be stored.
     pub fn replace_certificate(&self, chain: CertificateChain) -> Result<(), TrustError> {
         let old = self.get_credential();
         let new = NodeKey::from_credential(&old).build_credential(chain, &old)?;
@@ -206,14 +246,16 @@ impl TrustStore {
                 new.identity
             )));
         }
-        let pem = new.to_pem();
-        write_atomically(
-            &self.paths.credential,
-            pem.as_bytes(),
-            Visibility::Private,
-            true,
-        )?;
         *self.credential.write() = Arc::new(new);
-        Ok(())
+        self.store_credential()
+    }
+
+    /// Writes the credential of a pool's node, unless the file has it.
+    pub(super) fn store_credential(&self) -> Result<(), TrustError> {
+        let (path, pem) = (&self.paths.credential, self.get_credential().to_pem());
+        match std::fs::read(path).is_ok_and(|bytes| bytes == pem.as_bytes()) {
+            true => Ok(()),
+            false => write_atomically(path, pem.as_bytes(), Visibility::Private, true),
+        }
     }
 }

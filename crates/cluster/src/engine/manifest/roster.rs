@@ -10,8 +10,9 @@ use insitu_model::request::Operation;
 use insitu_protocol::statement::is_administrative;
 use insitu_query::Micros;
 use insitu_query::time::Window;
-use insitu_trust::{Node, format_time};
+use insitu_trust::{Node, SHUTDOWN_DURATION, Termination, format_time};
 use std::collections::HashMap;
+use std::sync::Arc;
 
 const UNCONFIRMED_CAUSE: &str =
     "the list of nodes is unconfirmed: no majority of the registrars answers, so it may lack nodes";
@@ -47,12 +48,18 @@ impl RosterGaps {
             }
             _ => searched_window,
         };
-        let nodes = terminations.records.iter().map(|record| &record.node);
-        let nodes = Vec::from_iter(
-            nodes
-                .filter(|it| get_lifetime(it).overlaps(read_window))
-                .cloned(),
-        );
+        let build_node = |record: &Arc<Termination>| {
+            let until = record.get_gap_end()?;
+            let lifetime = Window {
+                until,
+                ..get_lifetime(&record.node)
+            };
+            lifetime.overlaps(read_window).then(|| Node {
+                retired: Some(until),
+                ..record.node.clone()
+            })
+        };
+        let nodes = Vec::from_iter(terminations.records.iter().filter_map(build_node));
         let started = session.start.parameters.started;
         let scopes = plan_query(request, &session.leaf.statement, &nodes, started).scopes;
         let build_entry = |(node, scope): (Node, NodeScope)| {
@@ -76,9 +83,10 @@ impl RosterGaps {
                 node.name
             ));
         }
-        let expired_window = terminations.horizon.map(|until| Window {
+        // The horizon does not show whether its node has left by itself.
+        let expired_window = terminations.horizon.map(|end| Window {
             since: Micros::MIN,
-            until,
+            until: end.saturating_add(SHUTDOWN_DURATION),
         });
         RosterGaps {
             terminated,
