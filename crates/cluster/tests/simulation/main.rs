@@ -25,6 +25,7 @@ mod linked_ids;
 mod linked_spans;
 mod mass_failures;
 mod mass_joins;
+mod member_states;
 mod membership;
 mod narrowed_windows;
 mod network;

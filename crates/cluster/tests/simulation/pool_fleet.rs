@@ -123,6 +123,10 @@ impl PoolFleet {
     fn install_files(&self, address: usize, credential: &Credential) {
         fs::create_dir_all(self.get_path(address, "state")).unwrap();
         fs::write(self.get_path(address, "credential"), credential.to_pem()).unwrap();
+        self.install_charter(address);
+    }
+
+    pub fn install_charter(&self, address: usize) {
         fs::write(
             self.get_path(address, "charter"),
             self.charter.lock().as_bytes(),
@@ -392,8 +396,22 @@ impl PoolFleet {
             .unwrap();
     }
 
-    /// Signs the next charter, and returns once the registrars have confirmed it.
-    pub async fn change_charter(&self, change: impl FnOnce(&mut Inventory, &mut Revocations)) {
+    /// What `insitu node reconcile` does if the machine at `address` is silent and not in its file.
+    pub async fn reconcile_absent_node(&self, address: usize) {
+        let action = OperatorAction::Reconcile {
+            pool: POOL.into(),
+            absent: vec![get_name(address)],
+            unknown: Vec::new(),
+        };
+        let sender = self.create_endpoint(CLIENT, Peer::Node(get_name(0)));
+        let serial = self.fetch_roster(&sender).await.inventory.serial;
+        let signer = self.create_signer("admin");
+        let proposal = Proposal::build_operator_request(&action, serial, i64::MAX, &signer);
+        self.submit_proposal(&sender, proposal).await.unwrap();
+    }
+
+    /// Signs the next charter.
+    pub fn sign_charter(&self, change: impl FnOnce(&mut Inventory, &mut Revocations)) -> Proposal {
         let old = self.charter.lock().clone();
         let (mut inventory, mut revocations) = ((*old.inventory).clone(), old.revocations);
         inventory.serial += 1;
@@ -401,6 +419,12 @@ impl PoolFleet {
         let charter = self.authority.sign_inventory(inventory, revocations);
         let proposal = Proposal::Charter(charter.as_bytes().to_vec());
         *self.charter.lock() = charter;
+        proposal
+    }
+
+    /// Signs the next charter, and returns once the registrars have confirmed it.
+    pub async fn change_charter(&self, change: impl FnOnce(&mut Inventory, &mut Revocations)) {
+        let proposal = self.sign_charter(change);
         let sender = self.create_endpoint(CLIENT, Peer::User(OPERATOR_USER.into()));
         self.submit_proposal(&sender, proposal).await.unwrap();
     }

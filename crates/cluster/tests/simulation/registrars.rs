@@ -19,7 +19,7 @@ pub fn find_status(answer: &Answer, address: usize) -> Option<NodeStatus> {
     Some(nodes.find(|node| node.node == get_name(address))?.status)
 }
 
-fn set_partition(fleet: &PoolFleet, first: &[usize], second: &[usize], is_cut: bool) {
+pub fn set_partition(fleet: &PoolFleet, first: &[usize], second: &[usize], is_cut: bool) {
     for (&from, &to) in first
         .iter()
         .flat_map(|a| second.iter().map(move |b| (a, b)))

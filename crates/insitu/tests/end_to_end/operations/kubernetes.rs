@@ -163,6 +163,48 @@ fn token_admits_only_its_own_node() {
     assert_eq!(fleet.describe_nodes(), "node-1 Complete, node-2 Missing");
 }
 
+/// Bug 1401.
+#[test]
+fn new_node_without_an_agent_is_missing_once_it_is_ready_for_pods() {
+    let fleet = KubernetesFleet::start();
+    let set_readiness = |status| {
+        fleet
+            .api
+            .state
+            .lock()
+            .new_nodes
+            .insert("node-1".into(), status)
+    };
+    set_readiness("False");
+    fleet.api.set_node("node-1", "1");
+    fleet.api.set_node("node-2", "2");
+    fleet.wait_for_nodes("node-2 Missing");
+    set_readiness("True");
+    fleet.wait_for_nodes("node-1 Missing, node-2 Missing");
+}
+
+/// Bug 1710.
+#[test]
+fn new_node_with_a_retired_name_is_missing_until_it_is_deleted() {
+    let mut fleet = KubernetesFleet::start();
+    fleet.api.set_node("node-1", "1");
+    (fleet.start_machine("node-1", Some("insitu:agent node-1 1"))).unwrap();
+    let retirement = (fleet.fixed).run_operator_command(&["node", "retire", "node-1"]);
+    assert_output(&retirement, 0, "retired");
+    let since = format!("--since={}", jiff::Timestamp::now());
+    fleet.api.set_node("node-1", "2");
+    fleet.wait_for_nodes("node-1 (new machine) Missing, node-1 Missing");
+    for selection in [&["node:node-1"][..], &["*", "--nodes=node:node-1"]] {
+        let arguments = [&["search", since.as_str()], selection].concat();
+        assert_eq!(
+            fleet.fixed.admin.run_ndjson(&arguments).unwrap().exit_code,
+            3
+        );
+    }
+    fleet.api.state.lock().nodes.clear();
+    fleet.wait_for_nodes("node-1 (new machine) Terminated, node-1 Missing");
+}
+
 #[test]
 fn only_the_api_servers_statement_terminates_a_node() {
     let mut fleet = KubernetesFleet::start();

@@ -16,6 +16,8 @@ use std::time::Duration;
 pub struct ClusterState {
     /// By name, each with its UID.
     pub nodes: BTreeMap<String, String>,
+    /// The Nodes that have just been created, each with the status of its condition `Ready`.
+    pub new_nodes: BTreeMap<String, &'static str>,
     /// Their metadata. All are on every Node.
     pub pods: Vec<Value>,
     /// Lists lack every Node, and a proxy answers each request for one with a 404 page.
@@ -32,9 +34,15 @@ pub struct MockApiServer {
     _runtime: tokio::runtime::Runtime,
 }
 
-fn build_node_metadata(name: &str, uid: &str) -> Value {
+fn build_node_metadata(state: &ClusterState, name: &str, uid: &str) -> Value {
     let labels = json!({"kubernetes.io/os": "linux"});
-    json!({"name": name, "uid": uid, "labels": labels, "creationTimestamp": "2024-01-01T00:00:00Z"})
+    let mut metadata = json!({"name": name, "uid": uid, "labels": labels, "creationTimestamp": "2024-01-01T00:00:00Z"});
+    if let Some(status) = state.new_nodes.get(name) {
+        metadata["creationTimestamp"] =
+            json!(insitu_trust::format_time(insitu_trust::get_current_time()));
+        metadata["resourceVersion"] = json!(status);
+    }
+    metadata
 }
 
 /// Each watch expires, so its client lists again.
@@ -51,7 +59,7 @@ async fn list_nodes(State(state): State<SharedState>, RawQuery(query): RawQuery)
     let items = {
         let state = state.lock();
         let nodes = state.nodes.iter().filter(|_| !state.is_broken);
-        Vec::from_iter(nodes.map(|(name, uid)| build_node_metadata(name, uid)))
+        Vec::from_iter(nodes.map(|(name, uid)| build_node_metadata(&state, name, uid)))
     };
     answer_list(items, query).await
 }
@@ -72,8 +80,12 @@ async fn get_node(State(state): State<SharedState>, Path(name): Path<String>) ->
         return (StatusCode::NOT_FOUND, Json(status)).into_response();
     };
     let address = super::installation::find_free_address();
-    let status = json!({"addresses": [{"address": address.split(':').next()}]});
-    Json(json!({"metadata": build_node_metadata(&name, uid), "status": status})).into_response()
+    let condition =
+        json!({"type": "Ready", "status": state.new_nodes.get(&name).unwrap_or(&"True")});
+    let status =
+        json!({"addresses": [{"address": address.split(':').next()}], "conditions": [condition]});
+    Json(json!({"metadata": build_node_metadata(&state, &name, uid), "status": status}))
+        .into_response()
 }
 
 /// A valid token is `NAMESPACE:ACCOUNT NODE UID`.

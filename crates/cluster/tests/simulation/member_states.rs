@@ -1,0 +1,162 @@
+//! A running agent is listed or has a gap, whatever the roster has made of it.
+
+use crate::fleet::simulate;
+use crate::pool_fleet::{POOL, PoolFleet, get_name};
+use crate::registrars::{find_status, set_partition};
+use insitu_model::coverage::NodeStatus;
+use insitu_model::record::Status;
+use insitu_protocol::runtime::to_micros;
+use insitu_trust::{Inventory, Verifier};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::sleep;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+async fn set_retention(fleet: &PoolFleet, retention: Duration) {
+    let change = |inventory: &mut Inventory, _: &mut _| {
+        let pools = &mut Arc::make_mut(inventory.registry.as_mut().unwrap()).pools;
+        pools.get_mut(POOL).unwrap().retention = to_micros(retention);
+    };
+    fleet.change_charter(change).await;
+}
+
+/// Bug 1582.
+#[test]
+fn machine_that_runs_after_its_leave_has_a_gap_until_it_is_searched_again() {
+    for retention in [2 * SECOND, 3_600 * SECOND] {
+        simulate(async {
+            let fleet = PoolFleet::start(1, 3, 3).await;
+            set_retention(&fleet, retention).await;
+            fleet.join_pool(3).await;
+            fleet.leave_pool(3).await;
+            sleep(3 * SECOND).await;
+            // A change lets the record expire.
+            fleet.join_pool(4).await;
+            for period_index in 0..100 {
+                let summary = fleet.run_query("alice", 0).await.unwrap().summary;
+                let is_searched = (summary.coverage.nodes.iter())
+                    .any(|it| it.node == get_name(3) && it.status == NodeStatus::Complete);
+                let mut windows = summary.coverage.list_deleted_windows();
+                assert!(
+                    is_searched || windows.any(|it| it.until > fleet.get_time()),
+                    "{period_index}: {summary:?}"
+                );
+                assert!(period_index > 80 || !is_searched, "{period_index}");
+                assert!(period_index < 90 || is_searched, "{period_index}");
+                assert_eq!(fleet.get_machine(3).store.is_listed(), is_searched);
+                sleep(10 * SECOND).await;
+            }
+        });
+    }
+}
+
+/// Bug 1595.
+#[test]
+fn running_member_returns_after_its_record_has_expired() {
+    simulate(async {
+        let fleet = PoolFleet::start(1, 3, 3).await;
+        set_retention(&fleet, 2 * SECOND).await;
+        fleet.join_pool(3).await;
+        set_partition(&fleet, &[3], &[0, 1, 2, 4], true);
+        fleet.reconcile_absent_node(3).await;
+        sleep(3 * SECOND).await;
+        fleet.join_pool(4).await;
+        assert_eq!(
+            find_status(&fleet.run_query("alice", 0).await.unwrap(), 3),
+            None
+        );
+        set_partition(&fleet, &[3], &[0, 1, 2, 4], false);
+        sleep(60 * SECOND).await;
+        let answer = fleet.run_query("alice", 0).await.unwrap();
+        assert_eq!(find_status(&answer, 3), Some(NodeStatus::Complete));
+    });
+}
+
+/// Bug 1583.
+#[test]
+fn moved_node_is_ready_only_once_the_roster_has_its_address() {
+    for (is_pending, has_disk) in [(true, true), (true, false), (false, true), (false, false)] {
+        simulate(async {
+            let fleet = PoolFleet::start(1, 3, 4).await;
+            sleep(5 * SECOND).await;
+            fleet.kill_agent(3);
+            // The simulated network ignores leading zeros.
+            fleet.sign_charter(|inventory, _| {
+                let node = &mut inventory.nodes[3];
+                (node.address, node.is_pending) = ("03".into(), is_pending);
+            });
+            fleet.install_charter(3);
+            if !has_disk {
+                fleet.replace_disk(3, &Vec::new());
+            }
+            fleet.start_agent(3);
+            let store = fleet.get_machine(3).store.clone();
+            assert_eq!(store.find_own_node().unwrap().address, "03");
+            fleet.wait_until_ready(3).await.unwrap();
+            for address in 0..3 {
+                let inventory = fleet.get_machine(address).store.get_inventory();
+                assert_eq!(inventory.nodes[3].address, "03", "{is_pending}, {has_disk}");
+            }
+        });
+    }
+}
+
+/// Bug 1594.
+#[test]
+fn new_registrars_that_are_cut_off_start_no_second_roster() {
+    simulate(async {
+        let fleet = PoolFleet::start(1, 3, 6).await;
+        fleet.join_pool(6).await;
+        let (old, new) = ([0, 1, 2, 6], [3, 4, 5]);
+        set_partition(&fleet, &old, &new, true);
+        fleet.sign_charter(|inventory, _| {
+            let registry = Arc::make_mut(inventory.registry.as_mut().unwrap());
+            registry.former_registrars =
+                std::mem::replace(&mut registry.registrars, new.map(get_name).into());
+        });
+        for address in new {
+            fleet.kill_agent(address);
+            fleet.replace_disk(address, &Vec::new());
+            fleet.install_charter(address);
+            fleet.start_agent(address);
+        }
+        sleep(30 * SECOND).await;
+        assert!(
+            new.iter()
+                .all(|&it| fleet.get_machine(it).store.get_roster().is_none())
+        );
+        set_partition(&fleet, &old, &new, false);
+        sleep(30 * SECOND).await;
+        fleet.assert_no_fork();
+        let answer = fleet.run_query("alice", 3).await.unwrap();
+        assert_eq!(answer.summary.status, Status::Complete);
+        assert_eq!(find_status(&answer, 6), Some(NodeStatus::Complete));
+        assert!(
+            fleet
+                .get_machine(0)
+                .store
+                .get_inventory()
+                .is_registrar(&get_name(3))
+        );
+    });
+}
+
+/// Two `init` runs before the first start.
+#[test]
+fn new_fleet_with_former_registrars_gets_its_first_roster() {
+    simulate(async {
+        let fleet = PoolFleet::new(1, 1, 4);
+        fleet.sign_charter(|inventory, _| {
+            let registry = Arc::make_mut(inventory.registry.as_mut().unwrap());
+            registry.former_registrars =
+                std::mem::replace(&mut registry.registrars, [1, 2, 3].map(get_name).into());
+        });
+        for address in (0..4).rev() {
+            fleet.install_charter(address);
+            fleet.start_agent(address);
+            fleet.wait_until_ready(address).await.unwrap();
+        }
+        fleet.join_pool(4).await;
+    });
+}
