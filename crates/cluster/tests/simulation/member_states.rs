@@ -160,3 +160,20 @@ fn new_fleet_with_former_registrars_gets_its_first_roster() {
         fleet.join_pool(4).await;
     });
 }
+
+/// It cannot tell its disk from an old one, and only the third registrar may have the last change.
+#[test]
+#[should_panic(expected = "two running registrars confirm no roster")]
+fn known_issue_2201_registrar_votes_after_a_restart_while_another_is_down() {
+    simulate(async {
+        let fleet = PoolFleet::start(1, 3, 3).await;
+        (0..2).for_each(|address| fleet.kill_agent(address));
+        fleet.start_agent(1);
+        sleep(30 * SECOND).await;
+        let answer = fleet.run_query("alice", 2).await.unwrap();
+        assert!(
+            find_status(&answer, 2) == Some(NodeStatus::Complete),
+            "two running registrars confirm no roster"
+        );
+    });
+}

@@ -183,6 +183,18 @@ fn new_node_without_an_agent_is_missing_once_it_is_ready_for_pods() {
     fleet.wait_for_nodes("node-1 Missing, node-2 Missing");
 }
 
+#[test]
+#[should_panic(expected = "a new Node is not listed")]
+fn known_issue_2202_new_node_is_listed_before_it_is_ready() {
+    let fleet = KubernetesFleet::start();
+    (fleet.api.state.lock().new_nodes).insert("node-1".into(), "False");
+    fleet.api.set_node("node-1", "1");
+    fleet.api.set_node("node-2", "2");
+    let has_node = |name| fleet.describe_nodes().contains(name);
+    wait_until("node-2 is listed", TIMEOUT, || Ok(has_node("node-2"))).unwrap();
+    assert!(has_node("node-1"), "a new Node is not listed");
+}
+
 /// Bug 1710.
 #[test]
 fn new_node_with_a_retired_name_is_missing_until_it_is_deleted() {
