@@ -108,6 +108,34 @@ impl OffsetPeriod {
     pub fn get_least_offset(&self) -> Micros {
         0.min(self.high).max(self.low)
     }
+
+    pub fn get_width(&self) -> Micros {
+        self.high.saturating_sub(self.low)
+    }
+
+    /// How far the two intervals of offsets are apart, or 0 if they overlap.
+    pub fn get_distance(&self, other: &OffsetPeriod) -> Micros {
+        (self.low.max(other.low))
+            .saturating_sub(self.high.min(other.high))
+            .max(0)
+    }
+
+    /// The hull of the offsets and of the windows.
+    pub fn unite(&self, other: &OffsetPeriod) -> OffsetPeriod {
+        OffsetPeriod {
+            low: self.low.min(other.low),
+            high: self.high.max(other.high),
+            window: self.window.unite(other.window),
+        }
+    }
+
+    pub fn widen(&self, below: Micros, above: Micros) -> OffsetPeriod {
+        OffsetPeriod {
+            low: self.low.saturating_sub(below),
+            high: self.high.saturating_add(above),
+            window: self.window,
+        }
+    }
 }
 
 /// The least and the greatest offset of `periods`.

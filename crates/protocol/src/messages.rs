@@ -12,6 +12,7 @@ use insitu_model::coverage::{Gap, GapReason, Round};
 use insitu_model::record::{LineKey, Progress, Record, Summary};
 use insitu_model::request::Request;
 use insitu_query::Micros;
+use insitu_query::time::Window;
 use std::collections::BTreeMap;
 
 /// A node's index in the inventory.
@@ -332,14 +333,49 @@ pub struct Start {
     pub start_uptime: Option<Uptime>,
     /// The time on that clock by which the query had certainly started. A sender with it answers [`ToCaller::NeedAge`].
     pub latest_start: Option<Micros>,
+    /// That of the sender's clock, when it computed `clock_offset`.
+    pub clock_movement: Option<ClockMovement>,
+    /// When the coordinator's clock was slewed, or stepped by too little to be removed from `clock_offset`.
+    pub reference_changes: Vec<Window>,
 }
 tag_struct!(Start {
     1: signed_query,
     2: parameters,
     3: clock_offset,
     4: start_uptime,
-    5: latest_start
+    5: latest_start,
+    6: clock_movement,
+    7: reference_changes
 });
+
+/// By how much one process has seen its wall clock stepped and slewed in all, in each direction.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct ClockMovement {
+    /// See [`Gossip::instance_id`].
+    pub instance_id: u64,
+    pub forward: Micros,
+    pub backward: Micros,
+}
+tag_struct!(ClockMovement {
+    1: instance_id,
+    2: forward,
+    3: backward
+});
+
+impl ClockMovement {
+    pub fn get_total(self) -> Micros {
+        self.forward.saturating_add(self.backward)
+    }
+
+    /// The movement since `earlier`. `None` if that is of another process.
+    pub fn subtract(self, earlier: ClockMovement) -> Option<ClockMovement> {
+        (self.instance_id == earlier.instance_id).then(|| ClockMovement {
+            instance_id: self.instance_id,
+            forward: self.forward.saturating_sub(earlier.forward).max(0),
+            backward: self.backward.saturating_sub(earlier.backward).max(0),
+        })
+    }
+}
 
 /// A time on the monotonic clock of one process, which no step of its system clock moves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -475,6 +511,7 @@ pub struct Pong {
     /// The average of the sender's [`crate::runtime::Runtime::get_host_load`] at its last pongs.
     pub host_load: u32,
     pub uptime: Option<Uptime>,
+    pub clock_movement: Option<ClockMovement>,
     /// The sender answers a [`Hello::Lease`].
     pub accepts_leases: bool,
 }
@@ -484,5 +521,6 @@ tag_struct!(Pong {
     3: gossip,
     4: host_load,
     5: uptime,
+    6: clock_movement,
     20: accepts_leases
 });

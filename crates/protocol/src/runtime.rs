@@ -19,6 +19,9 @@ pub trait Runtime: Send + Sync {
     /// The ID of the machine's boot, and the time since then, which no step of the wall clock changes.
     fn get_boot_time(&self) -> Option<(&str, Micros)>;
 
+    /// The time of the machine's oscillator, which no step or slew changes.
+    fn get_raw_time(&self) -> Option<Micros>;
+
     /// A clock without steps, from any origin. It can stand still while the machine is paused.
     fn get_monotonic_time(&self) -> Micros;
 
@@ -63,6 +66,11 @@ impl Runtime for SystemRuntime {
             LazyLock::new(|| std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok());
         let time = clock_gettime(ClockId::CLOCK_BOOTTIME).ok()?;
         Some((BOOT_ID.as_deref()?, to_micros(time.into())))
+    }
+
+    fn get_raw_time(&self) -> Option<Micros> {
+        let time = clock_gettime(ClockId::CLOCK_MONOTONIC_RAW).ok()?;
+        Some(to_micros(time.into()))
     }
 
     fn get_monotonic_time(&self) -> Micros {

@@ -1,34 +1,30 @@
 //! The measured offsets of the peers' clocks over time.
 //!
-//! A ping bounds an offset to an interval as wide as its round trip. While the intervals overlap, the offset
-//! is taken as constant and they are intersected. An interval that does not overlap starts a new segment.
+//! [`ClockSamples`] turns the latest pings into periods. Older periods are kept as segments, which only ever widen.
 
-use super::clock_steps::{ClockSteps, is_measured};
+use super::clock_movement::{ClockReading, MIN_JUMP};
+use super::clock_samples::{ClockSamples, DRIFT_MARGIN, PingTimes, VALIDITY};
+use super::clock_steps::ClockSteps;
 use crate::state_file::{decode_state_file, encode_state_file};
 use insitu_join::{ClockOffset, OffsetPeriod};
+use insitu_protocol::ClockMovement;
 use insitu_query::Micros;
-use insitu_query::time::{SECOND, Window};
+use insitu_query::time::Window;
 use insitu_trust::{Inventory, TrustError, Visibility, write_atomically};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::path::Path;
 
-/// A measurement is taken to hold for this long on either side, which is two ping periods.
-const VALIDITY: Micros = 30 * SECOND;
-/// What two disciplined clocks may drift apart between pings.
-const DRIFT_MARGIN: Micros = 200;
-/// A ping this slow that misses the last segment by at most [`MAX_DRIFT`] shows no jump of the clock. Its wide
-/// interval would make matches possible that the configured bound rules out.
-const MIN_SLOW_ROUND_TRIP: Micros = 20_000;
-const MAX_DRIFT: Micros = 5_000;
 const MAX_SEGMENTS_PER_PEER: usize = 128;
-/// A history does not start with a slower ping, whose interval could be wider than the configured bound.
-const MAX_FIRST_ROUND_TRIP: Micros = 100_000;
 /// Every node's first reply carries its periods.
 const MAX_PERIODS: usize = 6;
-/// Adjacent periods become one if that widens neither's interval by more than this.
+/// Adjacent periods become one if that widens neither's interval by more than this, or by more than a quarter.
 const MAX_MERGE_WIDENING: Micros = 2_000;
+/// The same for segments.
+const MAX_SEGMENT_WIDENING: Micros = 300;
+/// An interval of offsets that is wider can hold both sides of a step.
+const MAX_PING_WIDTH: Micros = 100_000;
 const FILE_NAME: &str = "clock-offsets-v1";
+const LAST_OFFSETS_FILE_NAME: &str = "clock-last-offsets-v1";
 
 /// The name of `peer` in the history of `own_node`. An offset holds between two machines, so it has both addresses.
 pub(crate) fn build_peer_key(inventory: &Inventory, own_node: &str, peer: &str) -> String {
@@ -36,92 +32,98 @@ pub(crate) fn build_peer_key(inventory: &Inventory, own_node: &str, peer: &str) 
     format!("{peer} {} {}", get_address(peer), get_address(own_node))
 }
 
-/// By [`build_peer_key`], in time order: this node's clock minus the peer's.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct ClockHistory(BTreeMap<String, Vec<Segment>>);
+/// This node's clock minus each peer's, by [`build_peer_key`].
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ClockHistory {
+    /// In the order of true time, until the oldest of `samples`.
+    segments: BTreeMap<String, Vec<Segment>>,
+    samples: BTreeMap<String, ClockSamples>,
+    /// The last offsets of the previous process, with the peer's movement at that time, until the peer answers again.
+    saved_offsets: BTreeMap<String, (OffsetPeriod, ClockMovement)>,
+}
 
 /// Its window reaches [`VALIDITY`] beyond its first and its last ping, so it overlaps its neighbours'.
 type Segment = OffsetPeriod;
 
+/// What a caller states about the clocks on a query's route.
+pub(crate) struct CallerClock<'a> {
+    pub offset: &'a ClockOffset,
+    pub movement: Option<ClockMovement>,
+    /// See [`insitu_protocol::Start::reference_changes`].
+    pub reference_changes: &'a [Window],
+}
+
 impl ClockHistory {
-    /// Records that the peer's clock showed `peer_time` between `sent` and `received` on this node's clock.
-    pub fn add_sample(&mut self, peer: &str, sent: Micros, peer_time: Micros, received: Micros) {
-        let (low, high) = (
-            sent.saturating_sub(peer_time),
-            received.saturating_sub(peer_time),
-        );
-        if low > high {
-            return;
+    /// If the peer's clock was steady since its last pong, this also corrects `own_steps`.
+    pub fn add_sample(&mut self, peer: &str, ping: &PingTimes, own_steps: &mut ClockSteps) {
+        let samples = self.samples.entry(peer.into()).or_default();
+        let bound_change = |earlier: OffsetPeriod, earlier_movement: Option<ClockMovement>| {
+            let movement = ping.peer_movement?.subtract(earlier_movement?)?.get_total();
+            let later = ping.bound_offset()?.widen(movement, movement);
+            Some(OffsetPeriod {
+                low: later.low.saturating_sub(earlier.high),
+                high: later.high.saturating_sub(earlier.low),
+                window: earlier.window.unite(later.window),
+            })
+        };
+        if let Some((offset, peer_movement)) = samples.get_last_offset()
+            && let Some(change) = bound_change(offset, peer_movement)
+        {
+            own_steps.discard_pauses(&change);
         }
-        let window = Window {
-            since: sent,
-            until: received,
+        if let Some((offset, peer_movement)) = self.saved_offsets.remove(peer)
+            && let Some(change) = bound_change(offset, Some(peer_movement))
+        {
+            own_steps.add_reboot_step(&change);
         }
-        .widen(VALIDITY, VALIDITY);
-        let round_trip = received.saturating_sub(sent);
-        let segments = self.0.entry(peer.into()).or_default();
-        match segments.last_mut() {
-            Some(last) if last.window.overlaps(window) && low <= last.high && last.low <= high => {
-                (last.low, last.high) = (last.low.max(low), last.high.min(high));
-                last.window.until = last.window.until.max(window.until);
-            }
-            Some(last)
-                if last.window.overlaps(window)
-                    && round_trip >= MIN_SLOW_ROUND_TRIP
-                    && low
-                        .saturating_sub(last.high)
-                        .max(last.low.saturating_sub(high))
-                        <= MAX_DRIFT =>
-            {
-                let low = low.max(last.low.saturating_sub(2 * MAX_DRIFT));
-                let high = high.min(last.high.saturating_add(2 * MAX_DRIFT));
-                segments.push(Segment { low, high, window })
-            }
-            // A jump of the clock must be recorded however imprecise the sample is.
-            Some(last) if last.window.overlaps(window) => {
-                segments.push(Segment { low, high, window })
-            }
-            _ if round_trip <= MAX_FIRST_ROUND_TRIP => segments.push(Segment { low, high, window }),
-            _ => {}
-        }
-        if segments.len() > MAX_SEGMENTS_PER_PEER {
-            shrink_segments(segments);
-        }
+        let segments = self.segments.entry(peer.into()).or_default();
+        add_segments(segments, samples.add_sample(ping));
     }
 
     /// Whether `peer` has ever answered a ping of an agent with this state directory.
     pub fn has_peer(&self, peer: &str) -> bool {
-        self.0.contains_key(peer)
+        self.segments.contains_key(peer)
     }
 
     /// The width of the latest interval of the offset to `peer`, or the maximum if there is none.
     pub fn get_uncertainty(&self, peer: &str) -> Micros {
-        let segment = self.0.get(peer).and_then(|segments| segments.last());
-        segment.map_or(Micros::MAX, |segment| {
-            segment.high.saturating_sub(segment.low)
-        })
+        let last = (self.samples.get(peer)).and_then(ClockSamples::get_last_offset);
+        last.map_or(Micros::MAX, |(offset, _)| offset.get_width())
     }
 
-    /// Turns the peer's offset to some reference clock into this node's. The result holds wherever both the
-    /// given offset and this history do.
+    fn list_segments(
+        &self,
+        peer: &str,
+        now: ClockReading,
+        peer_movement: Option<ClockMovement>,
+    ) -> Vec<Segment> {
+        let mut segments = self.segments.get(peer).cloned().unwrap_or_default();
+        if let Some(samples) = self.samples.get(peer) {
+            add_segments(&mut segments, samples.list_periods(now, peer_movement));
+        }
+        segments
+    }
+
+    /// Turns the offset of `peer`, the caller, to some reference clock into this node's. The result holds wherever both
+    /// the given offset and this history do.
     pub fn compose(
         &self,
         peer: &str,
-        peer_offset: &ClockOffset,
+        caller: &CallerClock<'_>,
         own_steps: &ClockSteps,
     ) -> Option<ClockOffset> {
+        let peer_offset = caller.offset;
         let window = peer_offset
             .periods
             .first()?
             .window
             .unite(peer_offset.periods.last()?.window);
-        let segments = self.0.get(peer)?.iter().filter(|segment| {
-            segment
-                .window
-                .overlaps(window.unite(shift_window(window, segment)))
-        });
+        let segments = self.list_segments(peer, own_steps.get_reading(), caller.movement);
+        let is_needed = |segment: &Segment| {
+            (segment.window).overlaps(window.unite(shift_window(window, segment)))
+        };
         let mut periods = Vec::new();
-        for own in list_periods(&Vec::from_iter(segments.copied())) {
+        for own in list_periods(&segments, is_needed) {
             let convert_period = |other: &OffsetPeriod| {
                 let mut shifted = shift_window(other.window, &own);
                 // The outer bounds may be those of the query, which apply to every clock as it is.
@@ -157,41 +159,76 @@ impl ClockHistory {
             let windows = split_time(sums.iter()).into_iter();
             periods.extend(windows.filter_map(|window| find_hull(&sums, window)));
         }
-        own_steps.narrow_periods(&mut periods);
+        own_steps.narrow_periods(&mut periods, caller.reference_changes);
         limit_periods(&mut periods);
         (!periods.is_empty()).then_some(ClockOffset { periods })
     }
 
     /// An absent or damaged file gives an empty history, which only makes fewer matches certain.
     pub fn load(directory: &Path) -> ClockHistory {
-        let bytes = std::fs::read(directory.join(FILE_NAME)).unwrap_or_default();
-        decode_state_file(&bytes).unwrap_or_default()
+        let read_file = |name| std::fs::read(directory.join(name)).unwrap_or_default();
+        ClockHistory {
+            segments: decode_state_file(&read_file(FILE_NAME)).unwrap_or_default(),
+            samples: BTreeMap::new(),
+            saved_offsets: decode_state_file(&read_file(LAST_OFFSETS_FILE_NAME))
+                .unwrap_or_default(),
+        }
     }
 
     /// Earlier releases have saved each peer under its name alone. Their samples are assigned to the current addresses.
     pub fn upgrade_keys(&mut self, inventory: &Inventory, own_node: &str) {
         for node in &inventory.nodes {
-            if let Some(segments) = self.0.remove(&node.name) {
-                self.0
+            if let Some(segments) = self.segments.remove(&node.name) {
+                self.segments
                     .insert(build_peer_key(inventory, own_node, &node.name), segments);
             }
         }
     }
 
-    pub fn save(&self, directory: &Path) -> Result<(), TrustError> {
-        let bytes = encode_state_file(self);
-        write_atomically(
-            &directory.join(FILE_NAME),
-            &bytes,
-            Visibility::Public,
-            false,
-        )
+    pub fn save(&self, directory: &Path, now: ClockReading) -> Result<(), TrustError> {
+        let peers = self.segments.keys();
+        let segments =
+            BTreeMap::from_iter(peers.map(|peer| (peer, self.list_segments(peer, now, None))));
+        let last_offsets =
+            BTreeMap::from_iter(self.samples.iter().filter_map(|(peer, samples)| {
+                let offset = samples.list_periods(now, None).pop()?;
+                Some((peer, (offset, samples.get_last_offset()?.1?)))
+            }));
+        let write_file = |name, bytes: Vec<u8>| {
+            write_atomically(&directory.join(name), &bytes, Visibility::Public, false)
+        };
+        write_file(FILE_NAME, encode_state_file(&segments))?;
+        write_file(LAST_OFFSETS_FILE_NAME, encode_state_file(&last_offsets))
+    }
+}
+
+/// Whether the hull of two intervals is wider than either by at most `max_widening`, or by a quarter.
+fn is_similar(first: &OffsetPeriod, second: &OffsetPeriod, max_widening: Micros) -> bool {
+    let min_width = first.get_width().min(second.get_width());
+    first.unite(second).get_width() - min_width <= max_widening.max(min_width / 4)
+}
+
+fn add_segments(segments: &mut Vec<Segment>, periods: Vec<OffsetPeriod>) {
+    for mut segment in periods {
+        segment.window = segment.window.widen(VALIDITY, VALIDITY);
+        match segments.last_mut() {
+            Some(last)
+                if last.window.overlaps(segment.window)
+                    && is_similar(last, &segment, MAX_SEGMENT_WIDENING) =>
+            {
+                *last = last.unite(&segment)
+            }
+            _ => segments.push(segment),
+        }
+        if segments.len() > MAX_SEGMENTS_PER_PEER {
+            shrink_segments(segments);
+        }
     }
 }
 
 /// `window`, which is on the peer's clock, on this node's clock during `segment`. Around a step, either offset may apply.
 fn shift_window(window: Window, segment: &Segment) -> Window {
-    let (low, high) = match is_measured(segment) {
+    let (low, high) = match segment.get_width() <= MAX_PING_WIDTH {
         true => (segment.get_least_offset(), segment.get_least_offset()),
         false => (segment.low, segment.high),
     };
@@ -222,17 +259,8 @@ fn find_hull(segments: &[Segment], window: Window) -> Option<OffsetPeriod> {
         .filter(|segment| segment.window.contains(window.since));
     let hull = containing
         .copied()
-        .reduce(|hull, segment| get_hull(&hull, &segment))?;
+        .reduce(|hull, segment| hull.unite(&segment))?;
     Some(OffsetPeriod { window, ..hull })
-}
-
-fn get_hull(first: &Segment, second: &Segment) -> Segment {
-    let window = first.window.unite(second.window);
-    Segment {
-        low: first.low.min(second.low),
-        high: first.high.max(second.high),
-        window,
-    }
 }
 
 /// Merges the two adjacent segments that give the narrowest interval, or else drops the oldest segment.
@@ -241,55 +269,86 @@ fn shrink_segments(segments: &mut Vec<Segment>) {
         .array_windows()
         .enumerate()
         .filter(|(_, [a, b])| a.window.overlaps(b.window));
-    let hulls = pairs.map(|(index, [first, second])| (index, get_hull(first, second)));
-    let narrowest = hulls.min_by_key(|(_, hull)| hull.high.saturating_sub(hull.low));
+    let hulls = pairs.map(|(index, [first, second])| (index, first.unite(second)));
+    let narrowest = hulls.min_by_key(|(_, hull)| hull.get_width());
     if let Some((index, hull)) = narrowest {
         segments[index + 1] = hull;
     }
     segments.remove(narrowest.map_or(0, |(index, _)| index));
 }
 
-/// Splits time into disjoint periods. Between a segment's pings its own interval holds. Near a change of the offset,
-/// which may have happened at any time between two pings, the hull of the segments on both sides does.
-fn list_periods(segments: &[Segment]) -> Vec<OffsetPeriod> {
-    let mut pinged = segments.to_vec();
-    (pinged.iter_mut())
-        .for_each(|segment| segment.window = segment.window.widen(-VALIDITY, -VALIDITY));
-    for (index, [earlier, later]) in segments.array_windows().enumerate() {
+/// Splits time into disjoint periods, as far as `is_needed`. A time has the offsets of all segments whose pings surround
+/// it, which are several if this clock has shown it twice. Between two segments, the offsets of both apply.
+fn list_periods(segments: &[Segment], is_needed: impl Fn(&Segment) -> bool) -> Vec<OffsetPeriod> {
+    let get_pinged = |segment: &Segment| Segment {
+        window: segment.window.widen(-VALIDITY, -VALIDITY),
+        ..*segment
+    };
+    let mut parts = Vec::from_iter(segments.iter().map(get_pinged));
+    let (mut starts, mut ends) = (
+        Vec::from_iter(segments.first()),
+        Vec::from_iter(segments.last()),
+    );
+    for [earlier, later] in segments.array_windows() {
         // If this clock was set back, it has shown that many of the times on either side twice.
         let repeated_duration = earlier.low.saturating_sub(later.high).max(0);
-        pinged[index].window = pinged[index].window.widen(0, -repeated_duration);
-        pinged[index + 1].window = pinged[index + 1].window.widen(-repeated_duration, 0);
+        if !earlier.window.overlaps(later.window) || repeated_duration > MIN_JUMP {
+            ends.push(earlier);
+            starts.push(later);
+            continue;
+        }
+        let window = Window {
+            since: get_pinged(earlier).window.until,
+            until: get_pinged(later).window.since,
+        };
+        parts.push(Segment {
+            window: window.widen(repeated_duration, repeated_duration),
+            ..earlier.unite(later)
+        });
     }
-    let windows = split_time(segments.iter().chain(&pinged)).into_iter();
-    let get_period = |window| find_hull(&pinged, window).or_else(|| find_hull(segments, window));
-    windows.filter_map(get_period).collect()
+    parts.extend(starts.into_iter().map(|&(mut segment)| {
+        segment.window.until = segment.window.since.saturating_add(VALIDITY);
+        segment
+    }));
+    parts.extend(ends.into_iter().map(|&(mut segment)| {
+        segment.window.since = segment.window.until.saturating_sub(VALIDITY);
+        segment
+    }));
+    parts.retain(is_needed);
+    let windows = split_time(parts.iter()).into_iter();
+    Vec::from_iter(windows.filter_map(|window| find_hull(&parts, window)))
+}
+
+/// For how long, and by what factor, the hull of two periods is wider than they are.
+fn measure_merge_cost(first: &OffsetPeriod, second: &OffsetPeriod) -> u64 {
+    let get_width = |period: &OffsetPeriod| period.get_width().saturating_add(DRIFT_MARGIN) as f64;
+    let hull_width = get_width(&first.unite(second));
+    let costs = [first, second].map(|period| {
+        let duration = period.window.until.abs_diff(period.window.since);
+        duration as f64 * (hull_width / get_width(period)).ln()
+    });
+    (costs[0] + costs[1]) as u64
 }
 
 /// Merges adjacent periods that hardly differ, and further ones while there are over [`MAX_PERIODS`]. If none are
 /// adjacent, it drops the shortest.
 fn limit_periods(periods: &mut Vec<OffsetPeriod>) {
-    let get_width = |period: &OffsetPeriod| period.high.saturating_sub(period.low);
-    let get_widening = |first: &OffsetPeriod, second: &OffsetPeriod| {
-        let widening =
-            get_width(&get_hull(first, second)) - get_width(first).min(get_width(second));
-        (first.window.until == second.window.since).then_some(widening)
-    };
     periods.dedup_by(|next, merged| {
-        let is_merged =
-            get_widening(merged, next).is_some_and(|widening| widening <= MAX_MERGE_WIDENING);
+        let is_merged = merged.window.until == next.window.since
+            && is_similar(merged, next, MAX_MERGE_WIDENING);
         if is_merged {
-            *merged = get_hull(merged, next);
+            *merged = merged.unite(next);
         }
         is_merged
     });
     while periods.len() > MAX_PERIODS {
-        let pairs = periods.array_windows().enumerate();
+        let pairs = (periods.array_windows().enumerate())
+            .filter(|(_, [first, second])| first.window.until == second.window.since);
         let cheapest = pairs
-            .filter_map(|(index, [first, second])| Some((get_widening(first, second)?, index)))
+            .map(|(index, [first, second])| (measure_merge_cost(first, second), index))
             .min();
         if let Some((_, index)) = cheapest {
-            periods[index] = get_hull(&periods[index], &periods[index + 1]);
+            periods[index] = periods[index].unite(&periods[index + 1]);
             periods.remove(index + 1);
         } else {
             let get_length = |&index: &usize| {
@@ -306,16 +365,39 @@ fn limit_periods(periods: &mut Vec<OffsetPeriod>) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use insitu_query::time::SECOND;
+
+    /// A ping of "a", an agent of 0.4.0. This node's clock was set back by `backward` before it.
+    fn add_ping(
+        history: &mut ClockHistory,
+        [sent, peer_time, received]: [Micros; 3],
+        backward: Micros,
+    ) {
+        let movement = ClockMovement {
+            backward,
+            ..Default::default()
+        };
+        let [sent, received] = [sent, received].map(|time| ClockReading {
+            time,
+            movement,
+            ..Default::default()
+        });
+        let ping = PingTimes {
+            sent,
+            peer_time,
+            peer_movement: None,
+            received,
+        };
+        history.add_sample("a", &ping, &mut ClockSteps::default());
+    }
 
     fn build_history(samples: impl Iterator<Item = (Micros, Micros)>) -> ClockHistory {
-        let mut history = ClockHistory::default();
+        let (mut history, mut max_offset) = (ClockHistory::default(), Micros::MIN);
         for (second, offset) in samples {
-            history.add_sample(
-                "a",
-                second * SECOND - 100,
-                second * SECOND - offset,
-                second * SECOND + 100,
-            );
+            let time = second * SECOND;
+            max_offset = max_offset.max(offset);
+            let times = [time - 100, time - offset, time + 100];
+            add_ping(&mut history, times, max_offset - offset);
         }
         history
     }
@@ -330,13 +412,14 @@ mod tests {
             high: 0,
             window,
         };
-        history.compose(
-            "a",
-            &ClockOffset {
+        let caller = CallerClock {
+            offset: &ClockOffset {
                 periods: vec![period],
             },
-            &ClockSteps::default(),
-        )
+            movement: None,
+            reference_changes: &[],
+        };
+        history.compose("a", &caller, &ClockSteps::default())
     }
 
     /// The bounds at `second`, in a query over the first hour.
@@ -401,32 +484,50 @@ mod tests {
     #[test]
     fn slow_ping_extends_a_history_but_starts_none() {
         let mut history = ClockHistory::default();
-        history.add_sample("a", 0, 0, SECOND);
+        add_ping(&mut history, [0, 0, SECOND], 0);
         assert_eq!(get_offset(&history, 0, 1), None);
-        history.add_sample("a", 2 * SECOND, 2 * SECOND, 2 * SECOND);
-        history.add_sample("a", 50 * SECOND, 50 * SECOND, 51 * SECOND);
+        for time in [2 * SECOND, 17 * SECOND] {
+            add_ping(&mut history, [time; 3], 0);
+        }
+        add_ping(&mut history, [50 * SECOND, 50 * SECOND, 51 * SECOND], 0);
         assert_eq!(
             get_bounds(&history, 65).map(|bounds| bounds.1),
             Some(DRIFT_MARGIN)
         );
     }
 
+    /// Bug 1803.
+    #[test]
+    fn distant_peer_is_measured() {
+        for (round_trip, offset) in [(130_000, 0), (130_000, 3 * SECOND), (600_000, -3 * SECOND)] {
+            let mut history = ClockHistory::default();
+            add_ping(&mut history, [0, round_trip / 2 - offset, round_trip], 0);
+            let (low, high) = get_bounds(&history, 1).unwrap();
+            assert!((low..high).contains(&offset) && high - low < round_trip * 5 / 4);
+        }
+    }
+
     #[test]
     fn slow_ping_widens_the_offset_only_if_the_clock_has_jumped() {
-        for (offset, expected_low) in [(-1_000, -10_300), (-SECOND, -21 * SECOND - DRIFT_MARGIN)] {
+        for (offset, expected_lows) in [
+            (-1_000, -10_300..-1_000),
+            (-SECOND, -21 * SECOND - 3_300..-21 * SECOND),
+        ] {
             let mut history = build_history([(0, 0)].into_iter());
-            history.add_sample("a", 15 * SECOND, 35 * SECOND - offset, 35 * SECOND);
-            assert_eq!(
-                get_bounds(&history, 40).map(|bounds| bounds.0),
-                Some(expected_low)
+            add_ping(
+                &mut history,
+                [15 * SECOND, 35 * SECOND - offset, 35 * SECOND],
+                0,
             );
+            let (low, _) = get_bounds(&history, 40).unwrap();
+            assert!(expected_lows.contains(&low), "{low}");
         }
     }
 
     #[test]
     fn drifting_clock_stays_within_a_bounded_history() {
         let history = build_history((0..2000).map(|index| (index * 15, index * 1000)));
-        assert_eq!(history.0["a"].len(), MAX_SEGMENTS_PER_PEER);
+        assert_eq!(history.segments["a"].len(), MAX_SEGMENTS_PER_PEER);
         for index in 0..2000 {
             let offset = get_offset(&history, index * 15, index * 15 + 1)
                 .unwrap()
@@ -462,15 +563,13 @@ mod tests {
             build_history([(0, 5)].into_iter()),
             tempfile::tempdir().unwrap(),
         );
-        history.save(directory.path()).unwrap();
-        assert_eq!(ClockHistory::load(directory.path()), history);
+        (history.save(directory.path(), ClockReading::default())).unwrap();
+        let loaded = ClockHistory::load(directory.path());
+        assert_eq!(get_offset(&loaded, -60, 60), get_offset(&history, -60, 60));
         let path = directory.path().join(FILE_NAME);
         let mut bytes = std::fs::read(&path).unwrap();
         bytes[8] ^= 1;
         std::fs::write(&path, bytes).unwrap();
-        assert_eq!(
-            ClockHistory::load(directory.path()),
-            ClockHistory::default()
-        );
+        assert!(ClockHistory::load(directory.path()).segments.is_empty());
     }
 }

@@ -3,6 +3,7 @@
 //! Offsets between nodes cannot tell which clock was stepped. With its own steps, a coordinator gives a query a reference
 //! clock that has none, and any other node discards the uncertainty that another node's step has left in its offset.
 
+use super::clock_movement::{ClockReading, MovementMeter};
 use crate::state_file::{decode_state_file, encode_state_file};
 use insitu_join::{ClockOffset, OffsetPeriod};
 use insitu_protocol::runtime::Runtime;
@@ -18,18 +19,35 @@ const MIN_STEP: Micros = 2 * MILLISECOND;
 const MIN_REFERENCE_STEP: Micros = SECOND;
 /// Within this time of a step, every peer has measured its offset again.
 const MEASUREMENT_DELAY: Micros = 30 * SECOND;
-/// An interval of offsets up to this width comes from pings, and not from a step.
-const MAX_MEASURED_WIDTH: Micros = 100 * MILLISECOND;
+/// An interval of offsets that is at most this much wider than the narrowest comes from pings, and not from a step.
+const MAX_MEASURED_WIDENING: Micros = 100 * MILLISECOND;
+/// A clock that moves by [`MIN_STEP`] within this time, without a step, is being slewed.
+const SLEW_DURATION: Micros = 15 * SECOND;
+/// A reading of the clocks that takes longer was interrupted, and is repeated.
+const MAX_READING_DURATION: Micros = 40;
+const MAX_READING_ATTEMPTS: usize = 4;
+/// A clock gains or loses less than one part in this many while its machine is down or nobody measures it.
+const DRIFT_DIVISOR: Micros = 10_000;
+/// Every call carries them.
+const MAX_REFERENCE_CHANGES: usize = 4;
 const MAX_RUN_COUNT: usize = 128;
 const FILE_NAME: &str = "clock-steps-v1";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ClockSteps {
     boot_id: String,
-    /// Of that boot, oldest first. A step lies between each two.
+    /// Of that boot, oldest first. A step lies between each two, or a slew, which has the size 0.
     runs: Vec<Run>,
     /// Of earlier boots, oldest first.
     earlier_steps: Vec<Step>,
+    #[serde(skip)]
+    meter: MovementMeter,
+    /// The boot time and the total movement from which a slew is measured.
+    #[serde(skip)]
+    slew_start: Option<(Micros, Micros)>,
+    /// The clock's last time before a reboot that this process has seen, until a peer shows whether that has stepped it.
+    #[serde(skip)]
+    time_before_reboot: Option<Micros>,
 }
 
 /// Consecutive samples with one difference between the wall clock and the boot time.
@@ -48,18 +66,87 @@ struct Step {
     size: Micros,
 }
 
-pub(super) fn is_measured(period: &OffsetPeriod) -> bool {
-    period.high.saturating_sub(period.low) <= MAX_MEASURED_WIDTH
+impl Step {
+    fn is_removed_from_reference(&self) -> bool {
+        self.size.abs() > MIN_REFERENCE_STEP
+    }
 }
 
 impl ClockSteps {
     pub fn take_sample(&mut self, runtime: &dyn Runtime) {
-        let before = runtime.get_boot_time();
-        let time = runtime.get_time();
-        if let Some(((boot_id, boot_time), (_, after))) = before.zip(runtime.get_boot_time())
-            && after - boot_time < MIN_STEP / 2
+        let read_clocks = || {
+            let raw_time = runtime.get_raw_time()?;
+            let (time, boot_time) = (runtime.get_time(), runtime.get_boot_time());
+            let duration = runtime.get_raw_time()? - raw_time;
+            Some((duration, raw_time, time, boot_time))
+        };
+        let mut reading = read_clocks();
+        for _ in 1..MAX_READING_ATTEMPTS {
+            if reading.is_some_and(|(duration, ..)| duration > MAX_READING_DURATION) {
+                reading = reading.min(read_clocks());
+            }
+        }
+        if let Some((duration, raw_time, time, boot_time)) = reading
+            && duration < MIN_STEP / 2
         {
+            self.add_reading(raw_time, boot_time, time);
+        }
+    }
+
+    pub(super) fn add_reading(
+        &mut self,
+        raw_time: Micros,
+        boot_time: Option<(&str, Micros)>,
+        time: Micros,
+    ) {
+        self.meter.add_sample(raw_time, time);
+        if let Some((boot_id, boot_time)) = boot_time {
             self.add_sample(boot_id, boot_time, time);
+            self.record_slew(boot_time);
+        }
+    }
+
+    /// The last sample.
+    pub fn get_reading(&self) -> ClockReading {
+        self.meter.reading
+    }
+
+    /// Ends the last run where a slew has started, if one has moved the clock until `boot_time`.
+    fn record_slew(&mut self, boot_time: Micros) {
+        let movement = self.meter.reading.movement.get_total();
+        let (start, start_movement) = *self.slew_start.get_or_insert((boot_time, movement));
+        let Some(run) = self.runs.last_mut() else {
+            return;
+        };
+        let is_after_step = run.first_boot_time > start;
+        if !is_after_step && movement - start_movement >= MIN_STEP {
+            let later = Run {
+                first_boot_time: boot_time,
+                ..*run
+            };
+            run.last_boot_time = start;
+            if let [.., earlier, run] = self.runs[..]
+                && earlier.difference == run.difference
+                && run.first_boot_time == start
+            {
+                self.runs.pop();
+            }
+            self.add_run(later);
+        } else if !is_after_step && boot_time - start < SLEW_DURATION {
+            return;
+        }
+        self.slew_start = Some((boot_time, movement));
+    }
+
+    /// Past [`MAX_RUN_COUNT`], two slews become one, or else the oldest step is forgotten.
+    fn add_run(&mut self, run: Run) {
+        self.runs.push(run);
+        if self.runs.len() > MAX_RUN_COUNT {
+            let is_between_slews = |[earlier, run, later]: &[Run; 3]| {
+                earlier.difference == run.difference && run.difference == later.difference
+            };
+            let index = self.runs.array_windows().position(is_between_slews);
+            self.runs.remove(index.map_or(0, |index| index + 1));
         }
     }
 
@@ -68,6 +155,8 @@ impl ClockSteps {
             || (self.runs.last()).is_some_and(|run| run.last_boot_time > boot_time)
         {
             self.boot_id = boot_id.into();
+            self.time_before_reboot =
+                (self.runs.last()).map(|run| run.last_boot_time + run.difference);
             let steps = Vec::from_iter(self.list_steps());
             self.earlier_steps = steps[steps.len().saturating_sub(MAX_RUN_COUNT)..].to_vec();
             self.runs.clear();
@@ -77,14 +166,59 @@ impl ClockSteps {
             Some(run) if (run.difference - difference).abs() < MIN_STEP => {
                 run.last_boot_time = boot_time
             }
-            _ => self.runs.push(Run {
+            _ => self.add_run(Run {
                 difference,
                 first_boot_time: boot_time,
                 last_boot_time: boot_time,
             }),
         }
-        if self.runs.len() > MAX_RUN_COUNT {
-            self.runs.remove(0);
+    }
+
+    /// While a machine is paused, its boot time can stand still, so the right time afterwards looks like a step. This
+    /// discards the last step if it lies within the window of `change`, which bounds how far the clock has really moved.
+    pub(super) fn discard_pauses(&mut self, change: &OffsetPeriod) {
+        let mut steps = self.runs.array_windows().rev().take_while(|[earlier, _]| {
+            earlier.last_boot_time + earlier.difference >= change.window.since
+        });
+        let max_change = change
+            .low
+            .saturating_abs()
+            .max(change.high.saturating_abs());
+        let (Some(&[earlier, later]), None) = (steps.next(), steps.next()) else {
+            return;
+        };
+        let size = later.difference - earlier.difference;
+        if size > max_change.saturating_mul(2).max(MIN_STEP)
+            && later.first_boot_time + later.difference <= change.window.until
+        {
+            self.runs.pop();
+            for run in &mut self.runs {
+                run.difference += size;
+                run.first_boot_time -= size;
+                run.last_boot_time -= size;
+            }
+            let last_index = self.runs.len() - 1;
+            self.runs[last_index].last_boot_time = later.last_boot_time;
+        }
+    }
+
+    /// Records a step at the last reboot, if `change`, which bounds how far the clock has moved since before it, needs one.
+    pub(super) fn add_reboot_step(&mut self, change: &OffsetPeriod) {
+        let (Some(earlier_time), Some(first), Some(last)) =
+            (self.time_before_reboot, self.runs.first(), self.runs.last())
+        else {
+            return;
+        };
+        let size = change.low.midpoint(change.high) - (last.difference - first.difference);
+        let later_time = first.first_boot_time + first.difference;
+        let error = change.get_width() + (later_time - size - earlier_time).abs() / DRIFT_DIVISOR;
+        if size.abs() > error.saturating_mul(2).max(MIN_REFERENCE_STEP) {
+            let window = Window {
+                since: earlier_time + size.min(0),
+                until: later_time - size.min(0) + MEASUREMENT_DELAY,
+            };
+            self.earlier_steps.push(Step { window, size });
+            self.time_before_reboot = None;
         }
     }
 
@@ -103,10 +237,10 @@ impl ClockSteps {
 
     /// This node's clock minus a reference clock that equals it at the end of `window`, and has none of its large steps.
     pub fn build_reference_offset(&self, window: Window) -> ClockOffset {
-        let mut steps =
-            Vec::from_iter(self.list_steps().filter(|step| {
-                step.size.abs() > MIN_REFERENCE_STEP && step.window.overlaps(window)
-            }));
+        let mut steps = Vec::from_iter(
+            self.list_steps()
+                .filter(|step| step.is_removed_from_reference() && step.window.overlaps(window)),
+        );
         let mut periods = Vec::new();
         let (mut until, mut offset) = (window.until, 0);
         while let Some(last) = steps.last() {
@@ -145,6 +279,20 @@ impl ClockSteps {
         ClockOffset { periods }
     }
 
+    /// When this clock has moved within `window` in a way that [`Self::build_reference_offset`] keeps, on the reference clock.
+    pub fn list_reference_changes(&self, window: Window) -> Vec<Window> {
+        let (mut changes, mut offset) = (Vec::<Window>::new(), 0);
+        for step in (self.list_steps().rev()).filter(|step| step.window.overlaps(window)) {
+            let change = step.window.widen(offset, -offset);
+            match changes.get_mut(MAX_REFERENCE_CHANGES - 1) {
+                _ if step.is_removed_from_reference() => offset -= step.size,
+                Some(oldest) => *oldest = oldest.unite(change),
+                None => changes.push(change),
+            }
+        }
+        changes
+    }
+
     fn is_steady(&self, window: Window) -> bool {
         let is_sampled =
             |run: &Run| run.first_boot_time + run.difference - MEASUREMENT_DELAY <= window.since;
@@ -153,8 +301,12 @@ impl ClockSteps {
     }
 
     /// Narrows the `periods` of this node's offset that only steps of the nodes on the route to it have widened: this clock
-    /// was steady, and the offset is the same on both sides. After the last period, the earlier side decides.
-    pub fn narrow_periods(&self, periods: &mut [OffsetPeriod]) {
+    /// and the reference clock were steady, and the offset is the same on both sides. After the last period, the earlier
+    /// side decides.
+    pub fn narrow_periods(&self, periods: &mut [OffsetPeriod], reference_changes: &[Window]) {
+        let min_width = periods.iter().map(OffsetPeriod::get_width).min();
+        let max_width = min_width.unwrap_or(0).saturating_add(MAX_MEASURED_WIDENING);
+        let is_measured = |period: &OffsetPeriod| period.get_width() <= max_width;
         let measured_indexes =
             Vec::from_iter((0..periods.len()).filter(|&index| is_measured(&periods[index])));
         let ends = measured_indexes
@@ -172,7 +324,19 @@ impl ClockSteps {
                     until: periods[end - 1].window.until,
                 },
             };
-            if end > index + 1 && is_measured(&hull) && self.is_steady(hull.window) {
+            let reference_window = hull.window.widen(hull.high, hull.low.saturating_neg());
+            if end > index + 1
+                && is_measured(&hull)
+                && self.is_steady(hull.window)
+                && !(reference_changes.iter()).any(|change| change.overlaps(reference_window))
+            {
+                let drift = match end == periods.len() {
+                    true => {
+                        (hull.window.until.min(self.meter.reading.time) - hull.window.since).max(0)
+                    }
+                    false => 0,
+                } / DRIFT_DIVISOR;
+                let hull = hull.widen(drift, drift);
                 for period in &mut periods[index + 1..end] {
                     // The offset of a measured side may lie just outside the interval, by its own error.
                     if period.low <= hull.high && hull.low <= period.high {
@@ -184,9 +348,12 @@ impl ClockSteps {
     }
 
     /// An absent or damaged file gives no samples, and so narrows nothing.
-    pub fn load(directory: &Path) -> ClockSteps {
-        let bytes = std::fs::read(directory.join(FILE_NAME)).unwrap_or_default();
-        decode_state_file(&bytes).unwrap_or_default()
+    pub fn load(directory: Option<&Path>, instance_id: u64) -> ClockSteps {
+        let bytes = directory.and_then(|directory| std::fs::read(directory.join(FILE_NAME)).ok());
+        let mut steps: ClockSteps =
+            decode_state_file(&bytes.unwrap_or_default()).unwrap_or_default();
+        steps.meter.reading.movement.instance_id = instance_id;
+        steps
     }
 
     pub fn save(&self, directory: &Path) -> Result<(), TrustError> {
@@ -203,7 +370,8 @@ impl ClockSteps {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::resources::clock_history::ClockHistory;
+    use crate::resources::clock_history::{CallerClock, ClockHistory};
+    use crate::resources::clock_samples::PingTimes;
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
 
@@ -224,12 +392,28 @@ mod tests {
             let (mut steps, mut history) = (ClockSteps::default(), ClockHistory::default());
             for time in (index as Micros * 4 * SECOND..DURATION).step_by(15 * SECOND as usize) {
                 let own_time = read_clock(clock, time);
-                steps.add_sample("boot", time, own_time);
-                let caller_time = read_clock(clocks[index.saturating_sub(1)], time);
-                history.add_sample("caller", own_time - 100, caller_time, own_time + 100);
+                steps.add_reading(time, Some(("boot", time)), own_time);
+                let read_own_clock = |delay| ClockReading {
+                    time: own_time + delay,
+                    ..steps.get_reading()
+                };
+                let ping = PingTimes {
+                    sent: read_own_clock(-100),
+                    peer_time: read_clock(clocks[index.saturating_sub(1)], time),
+                    peer_movement: None,
+                    received: read_own_clock(100),
+                };
+                history.add_sample("caller", &ping, &mut steps);
             }
             offsets.push(match offsets.last() {
-                Some(offset) => history.compose("caller", offset, &steps).unwrap(),
+                Some(offset) => {
+                    let caller = CallerClock {
+                        offset,
+                        movement: None,
+                        reference_changes: &[],
+                    };
+                    history.compose("caller", &caller, &steps).unwrap()
+                }
                 None => steps.build_reference_offset(Window::ALL),
             });
         }
@@ -254,6 +438,38 @@ mod tests {
         for (second, expected) in [(100, -60 * SECOND), (400, 0), (600, 0)] {
             let period = offset.find_period(EPOCH + second * SECOND).unwrap();
             assert_eq!((period.low, period.high), (expected, expected));
+        }
+    }
+
+    /// Bug 1387.
+    #[test]
+    fn steady_peer_reveals_a_step_at_a_reboot() {
+        for size in [60 * SECOND, -60 * SECOND, 0] {
+            let directory = tempfile::tempdir().unwrap();
+            let mut steps = ClockSteps::default();
+            for (boot_id, start) in [("first", 0), ("second", 400 * SECOND)] {
+                steps = ClockSteps::load(Some(directory.path()), start as u64);
+                let mut history = ClockHistory::load(directory.path());
+                for boot_time in (0..300 * SECOND).step_by(15 * SECOND as usize) {
+                    let time = start + boot_time;
+                    let own_time = read_clock((350 * SECOND, size), time);
+                    steps.add_reading(boot_time, Some((boot_id, boot_time)), own_time);
+                    let ping = PingTimes {
+                        sent: steps.get_reading(),
+                        peer_time: EPOCH + time,
+                        peer_movement: Some(Default::default()),
+                        received: steps.get_reading(),
+                    };
+                    history.add_sample("peer", &ping, &mut steps);
+                }
+                history.save(directory.path(), steps.get_reading()).unwrap();
+                steps.save(directory.path()).unwrap();
+            }
+            let offset = steps.build_reference_offset(Window::ALL);
+            for (second, expected) in [(100, -size), (600, 0)] {
+                let period = offset.find_period(EPOCH + second * SECOND).unwrap();
+                assert_eq!((period.low, period.high), (expected, expected));
+            }
         }
     }
 

@@ -4,7 +4,11 @@ pub(crate) mod admission;
 pub(crate) mod aggregate_memory;
 pub(crate) mod cancelled_queries;
 pub(crate) mod clock_history;
+mod clock_movement;
+pub(crate) mod clock_samples;
 pub(crate) mod clock_steps;
+#[cfg(test)]
+mod clock_tests;
 pub(crate) mod file_lists;
 pub(crate) mod followed_paths;
 pub(crate) mod followers;
@@ -30,17 +34,18 @@ use crate::fanout::{Routes, Topology};
 use crate::liveness::{Leases, Peers};
 use crate::membership::Membership;
 use admission::Admission;
-use clock_history::{ClockHistory, build_peer_key};
+use clock_history::{CallerClock, ClockHistory, build_peer_key};
+use clock_movement::ClockReading;
+use clock_samples::PingTimes;
 use clock_steps::ClockSteps;
 use file_lists::FileLists;
 use followed_paths::FollowedPaths;
-use insitu_join::ClockOffset;
 use insitu_memory::{Budget, Purpose};
 use insitu_model::coverage::GapReason;
 use insitu_model::store::LogStore;
 use insitu_protocol::runtime::{JobKind, run_blocking};
 use insitu_protocol::runtime::{Runtime, run_until};
-use insitu_protocol::{NodeIndex, Wire, WireError};
+use insitu_protocol::{NodeIndex, Start, Wire, WireError};
 use insitu_query::Micros;
 use insitu_query::time::Window;
 use insitu_transport::Network;
@@ -93,7 +98,7 @@ pub(crate) struct Resources {
 
 impl Resources {
     /// The time since a coordinator started the query. Without a measurement, the clocks are assumed to agree.
-    pub fn estimate_query_age(&self, start: &insitu_protocol::Start) -> Micros {
+    pub fn estimate_query_age(&self, start: &Start) -> Micros {
         match start.start_uptime {
             Some(uptime) => self.uptimes.get_uptime().time.saturating_sub(uptime.time),
             None => (self.runtime.get_time()).saturating_sub(start.parameters.started),
@@ -120,6 +125,8 @@ impl Resources {
             verifier.clone(),
             config.status.clone(),
         );
+        let clock_steps =
+            ClockSteps::load(config.state_directory.as_deref(), membership.instance_id);
         Resources {
             peers: Peers::new(metrics.clone()),
             leases: Leases::default(),
@@ -141,13 +148,7 @@ impl Resources {
             cancelled_queries: cancelled_queries::CancelledQueries::default(),
             served_queries: ServedQueries::new(config.state_directory.is_some()),
             clock_history: Mutex::new(clock_history),
-            clock_steps: Mutex::new(
-                config
-                    .state_directory
-                    .as_deref()
-                    .map(ClockSteps::load)
-                    .unwrap_or_default(),
-            ),
+            clock_steps: Mutex::new(clock_steps),
             log_records: config.state_directory.as_ref().map(|directory| {
                 let bytes = std::fs::read(directory.join(log_records::FILE_PATH));
                 let now = runtime.get_time();
@@ -215,11 +216,30 @@ impl Resources {
         tracing::warn!(target: "audit", peer, reason = cause, "refused");
     }
 
-    /// This node's clock minus the coordinator's, given the offset of `caller`.
-    pub fn compose_offset(&self, caller: &str, offset: Option<ClockOffset>) -> Option<ClockOffset> {
+    /// Replaces the clock offset of `caller` in `start` with this node's.
+    pub fn compose_offset(&self, caller: &str, start: &mut Start) {
+        let Some(offset) = start.clock_offset.take() else {
+            return;
+        };
         let key = build_peer_key(&self.verifier.get_inventory(), &self.config.node, caller);
-        let (offset, steps) = (offset?, self.sample_own_clock());
-        self.clock_history.lock().compose(&key, &offset, &steps)
+        let steps = self.sample_own_clock();
+        let caller = CallerClock {
+            offset: &offset,
+            movement: start.clock_movement.replace(steps.get_reading().movement),
+            reference_changes: &start.reference_changes,
+        };
+        start.clock_offset = self.clock_history.lock().compose(&key, &caller, &steps);
+    }
+
+    pub fn add_clock_sample(&self, peer_key: &str, ping: &PingTimes) {
+        let mut steps = self.clock_steps.lock();
+        (self.clock_history.lock()).add_sample(peer_key, ping, &mut steps);
+    }
+
+    pub fn read_own_clock(&self) -> ClockReading {
+        let reading = self.sample_own_clock().get_reading();
+        let time = self.runtime.get_time();
+        ClockReading { time, ..reading }
     }
 
     /// The steps of this node's clock until now.

@@ -49,7 +49,7 @@ pub(super) async fn serve_caller(agent: &Agent, caller: &str, mut open: Open, mu
         return;
     }
     if let Some(start) = &mut open.start {
-        start.clock_offset = resources.compose_offset(caller, start.clock_offset.take());
+        resources.compose_offset(caller, start);
         let convert_uptime = |uptime| resources.uptimes.convert_uptime(caller, uptime);
         start.start_uptime = start.start_uptime.and_then(convert_uptime);
     }

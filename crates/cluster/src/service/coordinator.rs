@@ -303,8 +303,16 @@ async fn start_session(
         first_started: (verified.query.resume.as_ref())
             .and_then(|resume| resume.lost.first_started),
     };
-    let clock_offset = get_offset_window(&verified, started)
-        .map(|window| resources.sample_own_clock().build_reference_offset(window));
+    let (clock_offset, clock_movement, reference_changes) = get_offset_window(&verified, started)
+        .map(|window| {
+            let steps = resources.sample_own_clock();
+            (
+                Some(steps.build_reference_offset(window)),
+                Some(steps.get_reading().movement),
+                steps.list_reference_changes(window),
+            )
+        })
+        .unwrap_or_default();
     resources
         .config
         .metrics
@@ -320,6 +328,8 @@ async fn start_session(
             clock_offset,
             start_uptime,
             latest_start,
+            clock_movement,
+            reference_changes,
         },
         Some(interrupt),
         Access::new_coordinator(secret, parameters.coordinator),

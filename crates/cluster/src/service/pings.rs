@@ -3,6 +3,7 @@
 
 use crate::membership::Exchange;
 use crate::resources::clock_history::build_peer_key;
+use crate::resources::clock_samples::PingTimes;
 use crate::resources::{Resources, find_node};
 use futures::FutureExt;
 use futures::future::{join, join_all, join3};
@@ -204,6 +205,8 @@ async fn ping_peers(resources: &Arc<Resources>) {
             }
             previous = Some(inventory);
         }
+        // Frequent samples tell when the clock was stepped, and show one that returns between two pings.
+        drop(resources.sample_own_clock());
         run_until(
             resources.membership.inventory_changed.notified(),
             sleep(INVENTORY_CHECK_PERIOD),
@@ -244,7 +247,7 @@ pub(super) async fn save_history(resources: &Resources) {
         JobKind::Store(Arc::default()),
         move || {
             history
-                .save(&directory)
+                .save(&directory, steps.get_reading())
                 .and_then(|()| steps.save(&directory))
         },
     )
@@ -301,7 +304,7 @@ async fn ping_peer(resources: Arc<Resources>, peer: NodeIndex, wakeup: Arc<Notif
             .clock_history
             .lock()
             .get_uncertainty(&build_peer_key(&inventory, &resources.config.node, name));
-        if uncertainty > std::mem::replace(&mut last_uncertainty, uncertainty) {
+        if uncertainty / 2 > std::mem::replace(&mut last_uncertainty, uncertainty) {
             extra_ping_count = 0;
         }
         if result.is_ok()
@@ -469,19 +472,18 @@ async fn exchange_ping<'a>(
             .build_update(name, resources.runtime.get_time())
     });
     let ping = Ping { gossip };
-    drop(resources.sample_own_clock());
     let sent_instant = Instant::now();
-    let sent = resources.runtime.get_time();
+    let sent = resources.read_own_clock();
     let sent_uptime = resources.uptimes.get_uptime().time;
     wire.writer.send(&ping).await?;
     let mut pong: Pong = wire.reader.receive().await?;
-    let received = resources.runtime.get_time();
+    let received = resources.read_own_clock();
     if let Some(uptime) = pong.uptime {
         resources.uptimes.add_sample(name, sent_uptime, uptime);
     }
     if let Some((records, reply)) = log_records.zip(pong.gossip.log_record_reply.take()) {
         let mut records = records.lock();
-        records.accept_reply(name, reply, received);
+        records.accept_reply(name, reply, received.time);
         if records.needs_listing {
             resources.earlier_record_received.notify_one();
         }
@@ -491,10 +493,13 @@ async fn exchange_ping<'a>(
         .peers
         .add_pong(peer, sent_instant.elapsed(), &pong);
     resources.services.set_services(peer, pong.services);
-    resources
-        .clock_history
-        .lock()
-        .add_sample(clock_key, sent, pong.time, received);
+    let times = PingTimes {
+        sent,
+        peer_time: pong.time,
+        peer_movement: pong.clock_movement,
+        received,
+    };
+    resources.add_clock_sample(clock_key, &times);
     Ok(exchange.accept_pong(pong.gossip, address, sent_instant, pong.time))
 }
 
@@ -519,12 +524,13 @@ pub(super) async fn answer_pings(resources: &Resources, peer: &str, mut wire: Wi
         if needs_ping {
             request_ping();
         }
-        let time = resources.runtime.get_time();
+        let reading = resources.read_own_clock();
         let services = resources.list_own_services();
         if wire
             .writer
             .send(&Pong {
-                time,
+                time: reading.time,
+                clock_movement: Some(reading.movement),
                 services,
                 gossip,
                 accepts_leases: resources.config.feature_level >= LEASE_LEVEL,

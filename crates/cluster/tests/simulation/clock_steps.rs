@@ -94,3 +94,23 @@ fn step_of_the_coordinator_together_with_another_node_hides_no_match() {
     ));
     assert_eq!(Vec::from_iter(counts.iter().map(|count| count.0)), [1; 4]);
 }
+
+/// Bug 1805. The error precedes the retry by 200 ms, and is logged 200 ms after it.
+#[test]
+fn step_before_the_next_ping_makes_no_false_match_certain() {
+    for (node, size) in [(0, -400), (1, 400)] {
+        let [retry_shift, error_shift] = [0, 1].map(|index| Micros::from(index == node) * size);
+        let events = vec![
+            vec![create_event(0, (700 + retry_shift) * MILLISECOND, "retry")],
+            vec![create_event(0, (500 + error_shift) * MILLISECOND, "error")],
+            Vec::new(),
+        ];
+        let counts = simulate(count_after_step(
+            events,
+            (&[node], size * MILLISECOND),
+            Duration::from_secs(1),
+            "{retry} then {error}",
+        ));
+        assert_eq!(counts, [(1, 0); 3], "a step of node {node}");
+    }
+}

@@ -129,6 +129,10 @@ impl Runtime for Process {
         Some(("simulated", self.epoch.elapsed().as_micros() as Micros))
     }
 
+    fn get_raw_time(&self) -> Option<Micros> {
+        Some(self.get_monotonic_time())
+    }
+
     fn get_monotonic_time(&self) -> Micros {
         self.epoch.elapsed().as_micros() as Micros - *self.monotonic_lag.lock()
     }
