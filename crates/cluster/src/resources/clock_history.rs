@@ -66,10 +66,10 @@ impl ClockHistory {
                 window: earlier.window.unite(later.window),
             })
         };
-        if let Some((offset, peer_movement)) = samples.get_last_offset()
+        if let Some((offset, reading, peer_movement)) = samples.get_last_offset()
             && let Some(change) = bound_change(offset, peer_movement)
         {
-            own_steps.discard_pauses(&change);
+            own_steps.discard_pause(reading, &change);
         }
         if let Some((offset, peer_movement)) = self.saved_offsets.remove(peer)
             && let Some(change) = bound_change(offset, Some(peer_movement))
@@ -85,10 +85,10 @@ impl ClockHistory {
         self.segments.contains_key(peer)
     }
 
-    /// The width of the latest interval of the offset to `peer`, or the maximum if there is none.
+    /// The width of the best recent interval of the offset to `peer`, or the maximum if there is none.
     pub fn get_uncertainty(&self, peer: &str) -> Micros {
-        let last = (self.samples.get(peer)).and_then(ClockSamples::get_last_offset);
-        last.map_or(Micros::MAX, |(offset, _)| offset.get_width())
+        let min_width = (self.samples.get(peer)).and_then(ClockSamples::find_min_width);
+        min_width.unwrap_or(Micros::MAX)
     }
 
     fn list_segments(
@@ -192,7 +192,7 @@ impl ClockHistory {
         let last_offsets =
             BTreeMap::from_iter(self.samples.iter().filter_map(|(peer, samples)| {
                 let offset = samples.list_periods(now, None).pop()?;
-                Some((peer, (offset, samples.get_last_offset()?.1?)))
+                Some((peer, (offset, samples.get_last_offset()?.2?)))
             }));
         let write_file = |name, bytes: Vec<u8>| {
             write_atomically(&directory.join(name), &bytes, Visibility::Public, false)

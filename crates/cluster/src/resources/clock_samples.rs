@@ -343,11 +343,16 @@ impl ClockSamples {
         periods
     }
 
-    /// The latest bounds, with the movement of the peer's clock until then.
-    pub fn get_last_offset(&self) -> Option<(OffsetPeriod, Option<ClockMovement>)> {
-        Some((
-            self.list_estimates().pop()?.sample.offset,
-            self.peer_movement,
-        ))
+    /// The latest bounds, with the reading of this node's clock and the movement of the peer's at that time.
+    pub fn get_last_offset(&self) -> Option<(OffsetPeriod, ClockReading, Option<ClockMovement>)> {
+        let last = self.list_estimates().pop()?.sample;
+        Some((last.offset, last.reading, self.peer_movement))
+    }
+
+    /// That of the best sample since the last contradiction.
+    pub fn find_min_width(&self) -> Option<Micros> {
+        let start = (self.samples.iter()).rposition(|sample| sample.starts_series);
+        let series = self.samples[start.unwrap_or(0)..].iter();
+        series.map(|sample| sample.offset.get_width()).min()
     }
 }

@@ -175,20 +175,20 @@ impl ClockSteps {
     }
 
     /// While a machine is paused, its boot time can stand still, so the right time afterwards looks like a step. This
-    /// discards the last step if it lies within the window of `change`, which bounds how far the clock has really moved.
-    pub(super) fn discard_pauses(&mut self, change: &OffsetPeriod) {
-        let mut steps = self.runs.array_windows().rev().take_while(|[earlier, _]| {
-            earlier.last_boot_time + earlier.difference >= change.window.since
-        });
-        let max_change = change
-            .low
-            .saturating_abs()
-            .max(change.high.saturating_abs());
-        let (Some(&[earlier, later]), None) = (steps.next(), steps.next()) else {
+    /// discards the last step if it is the only one since `start`, and exceeds `change`, the bounds on how far the clock
+    /// has really moved since then.
+    pub(super) fn discard_pause(&mut self, start: ClockReading, change: &OffsetPeriod) {
+        let [.., earlier, later] = self.runs[..] else {
             return;
         };
         let size = later.difference - earlier.difference;
+        let max_change = (change.low.saturating_abs()).max(change.high.saturating_abs());
+        let was_set_back =
+            self.meter.reading.movement.backward - start.movement.backward >= MIN_STEP;
         if size > max_change.saturating_mul(2).max(MIN_STEP)
+            && !was_set_back
+            && earlier.first_boot_time + earlier.difference <= start.time
+            && start.time < later.first_boot_time + later.difference - size
             && later.first_boot_time + later.difference <= change.window.until
         {
             self.runs.pop();
