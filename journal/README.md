@@ -27,6 +27,7 @@ The history behind the code: each problem, the options with their numbers, and w
 - [The choice of an event's time](design/choice-of-a-time.md)
 - [A client in a partition, and in a restart of all agents](design/client-in-an-outage.md)
 - [Which clock was stepped](design/clock-steps.md)
+- [Bounds on a clock's offset between its pings](design/clock-bounds.md)
 - [Prefetching for a fresh install](design/cold-scan-prefetch.md)
 - [Long windows on a cold, slow disk](design/cold-windows.md)
 - [Filters on numbers and choices](design/column-filters.md)

@@ -25,4 +25,6 @@ Steps under 1 s stay in the reference too: on a host that only steps its clock, 
 
 The random test found an older fault. `compose` moved the caller's periods by one offset also where that was uncertain by a minute, so some times behind a relay had no period. They now get both.
 
+[Later](clock-bounds.md), a steady peer came to decide pauses and steps at a reboot.
+
 **Result.** 990 on each coordinator in all three phases. **Tests.** The simulation's `clock_steps`, and `offsets_contain_the_truth_and_stay_narrow_on_a_steady_clock`.
