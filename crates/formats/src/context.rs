@@ -8,6 +8,7 @@ use crate::framing::line::decode_text;
 use crate::framing::message_lines::SampledLoggers;
 use crate::framing::prefixed;
 use crate::framing::time_prefix::TimePrefixes;
+use crate::framing::wrapped::Wrapper;
 use crate::profile::{Profile, SAMPLE_BYTES, Sample};
 use crate::structured::delimited::Columns;
 use crate::structured::{json, logfmt};
@@ -61,6 +62,7 @@ pub(crate) struct FileLayout {
     pub has_service_in_message: bool,
     /// The file has lines of syslog or a database, which repeat the header on each line of a record.
     pub has_prefixed_records: bool,
+    pub wrapper: Option<Wrapper>,
     /// Most text lines have no time, in their header or elsewhere.
     pub is_undated: bool,
     /// At most half of the text lines with a level have a JSON object, so the logger does not write one.
@@ -250,6 +252,7 @@ impl FileLayout {
         layout.has_prefixed_records = headers.iter().any(|(line, header)| {
             header.syslog.is_some() || prefixed::split_severity(line).is_some()
         });
+        layout.wrapper = Wrapper::detect(&headers, layout.header_rules);
         layout.detect_field_sources(&headers, &other_lines, &arena);
         layout
     }

@@ -2,6 +2,7 @@
 
 pub mod continuation;
 pub mod crash;
+pub mod entries;
 pub mod envelope;
 pub mod frame;
 pub mod interleaved;
@@ -13,3 +14,5 @@ pub mod repeated_header;
 pub mod stack_trace;
 pub mod streams;
 pub mod time_prefix;
+pub mod trace_extent;
+pub mod wrapped;

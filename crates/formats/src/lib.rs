@@ -62,6 +62,7 @@ pub use event::{
 };
 pub use format::{Format, FormatConfig, FormatError, PARSER_VERSION};
 pub use framing::stack_trace::{has_exception_name, is_exception_head};
+pub use framing::trace_extent::starts_stack_trace;
 pub use id::key::{fingerprint_trace_id, list_id_literals, normalize_trace_id};
 pub use level::Level;
 pub use path::find_path_fields;

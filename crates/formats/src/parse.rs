@@ -6,7 +6,7 @@ use crate::fields::rank::{Origin, priority};
 use crate::fields::record::Record;
 use crate::format::{Syntax, find_canonical_role};
 use crate::framing::line::remove_carriage_returns;
-use crate::framing::{crash, repeated_header, time_prefix};
+use crate::framing::{crash, repeated_header, time_prefix, trace_extent};
 use crate::scan::find_any;
 use crate::structured::{journal, journal_json, json, logfmt, ltsv, otlp, quoted_object};
 use crate::tables::conventions::{LINE_NAMES, SHIPPER_LINE_NAMES, SHIPPER_MARKERS};
@@ -84,6 +84,9 @@ pub fn add_logged_fields<'a>(record: &mut Record<'a>, format: &'a Format, text: 
     } else {
         text::add_fields(record, file, text, line_end);
         mark_continuation(record, format, line);
+    }
+    if line_end < text.len() {
+        trace_extent::review_level(record, format, text);
     }
     if matches!(text, [b'{', b' ' | b'\n', ..]) {
         quoted_object::add_inspected_record(record, text);
@@ -215,6 +218,12 @@ pub fn add_message_fields(record: &mut Record<'_>) {
             ids::add_message_ids(record);
             return add_message_pairs(record);
         }
+        // The message is that of the record inside the field.
+        if (record.get_field(Role::Message)).is_some_and(|inner| inner.value.len() < message.len())
+        {
+            ids::add_message_ids(record);
+            return add_message_pairs(record);
+        }
     } else if !record.has_own_level()
         && let Some(&field) = record.fields.iter().find(|field| {
             field.value.starts_with(b"{\"")
@@ -285,7 +294,7 @@ fn is_shipped(record: &mut Record<'_>, message: &[u8]) -> bool {
 /// Adds the `key=value` pairs in the message of a structured record, as those of a text line are. They supply no
 /// canonical field.
 #[inline]
-fn add_message_pairs(record: &mut Record<'_>) {
+pub fn add_message_pairs(record: &mut Record<'_>) {
     let has_equals = |text: &&[u8]| find_any(text, 0, [b'=']) < text.len();
     if let Some(message) = record.canonical.message.filter(has_equals) {
         let outer_count = record.fields.len();

@@ -18,6 +18,7 @@ pub mod pairs;
 pub mod syslog;
 pub mod template;
 pub mod tokens;
+mod wrapper_header;
 
 use crate::context::FileLayout;
 use crate::escape::strip_escaped_color;
@@ -35,7 +36,7 @@ use crate::tables::names::WINSTON_TIME_MEMBER;
 use crate::tables::records::CSV_MESSAGE_PREFIX;
 use crate::time::suffix::is_civil_offset;
 use crate::time::timestamp::{Date, MICROS_PER_SECOND, Zone};
-use crate::{LineFormat, Micros, Reading, Role};
+use crate::{LineFormat, Micros, Reading, Role, parse};
 use free_text::FreeText;
 use header::{Header, HeaderRules};
 use inner_record::{InnerRecord, MAX_DELAY, ZONE_STEP};
@@ -87,13 +88,22 @@ fn add_any_fields<'a>(
     };
     record.has_plain_messages = file.has_plain_messages && !may_have_winston_object();
     let message = &text[header.message_start..];
+    // The record inside a wrapper's header is whole on its line.
+    let is_wrapped = file.wrapper.is_some() && !header.is_level_leading;
+    let first_message = if is_wrapped {
+        &line[header.message_start..]
+    } else {
+        message
+    };
     let origin = match message {
         [b'{', ..] => find_object_origin(record, &header, text, header.message_start),
         _ => record.origin,
     };
     if header.message_start > 0
-        && line_length == text.len()
-        && record.with_origin(origin, |record| add_structured_message(record, message))
+        && (line_length == text.len() || is_wrapped)
+        && record.with_origin(origin, |record| {
+            add_structured_message(record, first_message)
+        })
     {
         // A record inside a syslog line knows its own service and time, but may not state its zone.
         let header_priority = match header.syslog.is_some() && !is_payload(record, &header) {
@@ -106,12 +116,17 @@ fn add_any_fields<'a>(
         };
         add_time_and_columns(record, line, &header, time_priority);
         add_header_values(record, &header, header_priority);
-        record.add_column(message);
+        record.add_column(first_message);
+        if line_length < text.len() {
+            record.extend_message(&text[line_length..]);
+            syslog::add_escaped_lines(record, &text[line_length..], FreeText::ALL);
+        }
         let columns = &text[..header.message_start];
         if header.syslog.is_none() || !syslog::add_escaped_lines(record, columns, FreeText::NONE) {
             pairs::add_pairs_and_ids(record, columns, FreeText::NONE);
         }
         ids::add_message_ids(record);
+        parse::add_message_pairs(record);
         return add_doubtful_id(record, &header, line);
     }
     add_time_and_columns(record, line, &header, priority::HEADER);

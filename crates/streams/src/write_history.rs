@@ -15,6 +15,8 @@ const MAX_INHERITED_AGE: Micros = 10 * SECOND;
 const MAX_TIMESTAMP_LEAD: Micros = 2 * SECOND;
 /// A line that is written after a pause of this length does not continue the event before it.
 const MIN_PAUSE: Micros = 5 * MINUTE;
+/// The same for the first line of a stack trace.
+const MIN_STACK_TRACE_PAUSE: Micros = 2 * SECOND;
 
 /// The bytes from `start` to the next span's `start`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -183,13 +185,22 @@ impl WriteHistory {
         is_late.then_some(span.time)
     }
 
-    /// The offsets strictly inside `range` at which writing resumed after a pause of minutes.
-    pub fn list_pauses(&self, range: Range<u64>) -> impl Iterator<Item = u64> {
+    /// The offsets strictly inside `range` at which writing resumed after a pause of minutes, or of seconds if
+    /// `starts_stack_trace(offset)`: a logger writes a record and its stack trace at once.
+    pub fn list_pauses(
+        &self,
+        range: Range<u64>,
+        starts_stack_trace: impl Fn(u64) -> bool,
+    ) -> impl Iterator<Item = u64> {
         let first_index = self.spans.partition_point(|span| span.start <= range.start);
         self.spans[first_index..]
             .iter()
             .take_while(move |span| span.start < range.end)
-            .filter(|span| span.get_idle_time() >= MIN_PAUSE)
+            .filter(move |span| {
+                span.get_idle_time() >= MIN_PAUSE
+                    || span.get_idle_time() >= MIN_STACK_TRACE_PAUSE
+                        && starts_stack_trace(span.start)
+            })
             .map(|span| span.start)
     }
 
@@ -212,8 +223,11 @@ mod tests {
         history.add_listing(200, 3 * HOUR, 8);
         let times = [0, 149, 150, 199].map(|offset| history.get_write_time(offset));
         assert_eq!(times, [HOUR, HOUR, 2 * HOUR, 2 * HOUR]);
-        assert_eq!(Vec::from_iter(history.list_pauses(0..200)), [150]);
-        assert_eq!(history.list_pauses(150..200).count(), 0);
+        assert_eq!(
+            Vec::from_iter(history.list_pauses(0..200, |_| false)),
+            [150]
+        );
+        assert_eq!(history.list_pauses(150..200, |_| false).count(), 0);
 
         history.add_listing(200, MINUTE, 8);
         assert_eq!(history.get_write_time(199), MINUTE);

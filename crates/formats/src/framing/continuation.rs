@@ -18,11 +18,12 @@ use crate::framing::prefixed;
 use crate::framing::repeated_header::{self, RepeatedHeader};
 use crate::framing::stack_trace::{self, PrefixedTraceback};
 use crate::framing::time_prefix::{self, PrefixedLine};
+use crate::framing::trace_extent::{self, TracePhase};
 use crate::scan::{find_any, is_blank, skip_while};
 use crate::structured::json_scanner::Scalar;
 use crate::structured::{journal, json, logfmt};
 use crate::tables::records::{
-    BLOCK_STARTS, CAUSE_PREFIX, DRIVER_DETAILS, ELIXIR_EXCEPTION_PREFIX, ELIXIR_REPORT_LINES,
+    BLOCK_STARTS, CAUSE_PREFIXES, DRIVER_DETAILS, ELIXIR_EXCEPTION_PREFIX, ELIXIR_REPORT_LINES,
     GO_OUTERMOST_FUNCTION, GROUP_TRACEBACK, HTTP_METHODS, RECORD_STARTS, RESPONSE_REPORTS,
     TRACEBACK,
 };
@@ -44,9 +45,9 @@ const KEPT_HEAD_BYTES: usize = 256;
 /// The most lines between an exception's first line and its first stack frame.
 const MAX_MESSAGE_LINES: u8 = 32;
 /// How long a program takes to write the lines of one record.
-const MAX_WRITE_DURATION: Micros = MICROS_PER_SECOND;
-/// The same for lines that nothing but a later stack frame marks as part of it.
-const MAX_TENTATIVE_WRITE_DURATION: Micros = MICROS_PER_SECOND / 20;
+pub const MAX_WRITE_DURATION: Micros = MICROS_PER_SECOND;
+/// The same for lines that nothing but their time or a later stack frame marks as part of it.
+pub const MAX_BURST_DURATION: Micros = MICROS_PER_SECOND / 20;
 /// The same if the program or its runtime stalls inside a stack trace or an object.
 const MAX_STALLED_WRITE_DURATION: Micros = 60 * MICROS_PER_SECOND;
 
@@ -73,16 +74,33 @@ impl From<bool> for Membership {
 /// the same date, or `line` has a timestamp where text and access logs have it.
 #[inline]
 pub fn is_obvious_boundary(file: &FileLayout, head: &[u8], line: &[u8]) -> bool {
+    has_boundary_form(head, line)
+        && (matches!(line, [b'{' | b'a'..=b'z', ..])
+            || !(stack_trace::may_open_traceback(head)
+                || repeated_header::has_same_microsecond(head, line)
+                || may_repeat_header(file, line)))
+}
+
+/// A cheap test of whether `line` may continue a record although it has a header.
+#[inline]
+pub fn may_repeat_header(file: &FileLayout, line: &[u8]) -> bool {
+    stack_trace::may_open_traceback(line)
+        || repeated_header::may_open(line) && repeated_header::has_marker(line)
+        || file.has_prefixed_records && prefixed::may_continue(line)
+}
+
+/// Like [`is_obvious_boundary`], if no record repeats its header.
+#[inline]
+pub fn has_boundary_form(head: &[u8], line: &[u8]) -> bool {
     if let ([b'{', b'"' | b'\\', ..], [b'{', ..]) = (head, line) {
         return true;
     }
     if journal::is_entry_start(head) {
         return false;
     }
-    let is_text_boundary = match line {
+    match line {
         [b'a'..=b'z', ..] => {
-            return logfmt::find_first_key(line)
-                .is_some_and(|key| head.starts_with(&line[..=key.len()]));
+            logfmt::find_first_key(line).is_some_and(|key| head.starts_with(&line[..=key.len()]))
         }
         [b'0'..=b'9' | b'A'..=b'Z' | b'[' | b'<', ..] => {
             let has_date = |start: &[u8; 10]| {
@@ -100,11 +118,7 @@ pub fn is_obvious_boundary(file: &FileLayout, head: &[u8], line: &[u8]) -> bool 
                         .is_some()
         }
         _ => false,
-    };
-    is_text_boundary
-        && !(stack_trace::may_open_traceback(head, line)
-            || repeated_header::may_open(line) && repeated_header::has_marker(line)
-            || file.has_prefixed_records && prefixed::may_continue(line))
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -141,12 +155,15 @@ pub struct MultilineState {
     has_timestamp: bool,
     /// Where the timestamp of the first line starts.
     time_start: Option<usize>,
+    /// Where the level starts that follows that timestamp, or the spaces in its place.
+    level_start: Option<usize>,
     /// That timestamp, unless other text precedes it that may be part of a message.
     header_time: Option<Timestamp>,
     /// That timestamp has the form of a value in a message.
     has_value_time: bool,
     /// The first line matches the source's pattern.
     is_pattern_match: bool,
+    ends_in_colon: bool,
     /// The first line ends in a colon, and no line has followed yet. `has_list` stays set until a stack frame.
     announces_body: bool,
     has_list: bool,
@@ -177,11 +194,25 @@ pub struct MultilineState {
     tentative_text_count: u8,
     /// The event is a warning, an error or an exception.
     is_failure: bool,
+    trace_phase: TracePhase,
+    follows_blank_line: bool,
     traceback: Option<PrefixedTraceback>,
     repeated_header: Option<RepeatedHeader>,
 }
 
 impl MultilineState {
+    pub fn has_frame(&self) -> bool {
+        self.has_frame
+    }
+
+    pub fn has_trace(&self) -> bool {
+        self.has_frame || self.trace_phase != TracePhase::Absent
+    }
+
+    pub fn has_level(&self) -> bool {
+        self.level.is_some()
+    }
+
     /// Whether the event has a stack trace whose every line has a header.
     pub fn has_prefixed_trace(&self) -> bool {
         self.repeated_header.is_some() || self.traceback.is_some()
@@ -221,6 +252,7 @@ impl Classifier {
         state: &mut Option<MultilineState>,
         head: &Line,
         line: &Line,
+        follows_blank_line: bool,
     ) -> Membership {
         let mut trial = self.start_trial();
         let arena = trial.arena;
@@ -228,6 +260,7 @@ impl Classifier {
             trial.begin_event(decode_text(head.bytes, head.has_color, arena))
         });
         let text = decode_text(line.bytes, line.has_color, arena);
+        state.follows_blank_line = follows_blank_line;
         trial.classify_line(state, text)
     }
 
@@ -252,12 +285,9 @@ impl Classifier {
             trial.begin_event(decode_text(head.bytes, head.has_color, arena))
         });
         let text = decode_text(line.bytes, line.has_color, arena);
-        state
-            .traceback
-            .as_mut()
-            .is_some_and(|traceback| traceback.is_continued_by(text))
-            || trial.continues_repeated_header(state, text)
-                && trial.has_time_of_record(&state.head, text)
+        ((state.traceback.as_mut()).is_some_and(|traceback| traceback.is_continued_by(text))
+            || trial.continues_repeated_header(state, text))
+            && trial.has_time_of_record(&state.head, text)
     }
 
     /// Whether the container output `line` continues the event from `head` to `last`.
@@ -286,8 +316,9 @@ impl Classifier {
         let is_inside_record = || {
             state.kind != HeadKind::Other
                 || state.awaits_exception
+                || state.has_prefixed_trace()
                 || stack_trace::is_any_frame(text)
-                || text.starts_with(CAUSE_PREFIX.as_bytes())
+                || starts_with_any(text, &CAUSE_PREFIXES)
                 || state.has_frame && is_within(last, MAX_WRITE_DURATION)
         };
         if is_within(head, MAX_WRITE_DURATION)
@@ -295,8 +326,7 @@ impl Classifier {
         {
             match trial.classify_line(state, text) {
                 Membership::Tentative
-                    if state.tentative_text_count > 0
-                        && !is_within(head, MAX_TENTATIVE_WRITE_DURATION) =>
+                    if state.tentative_text_count > 0 && !is_within(head, MAX_BURST_DURATION) =>
                 {
                     Membership::Unrelated
                 }
@@ -310,12 +340,15 @@ impl Classifier {
     /// Whether the container output `head`, whose later lines have led to `state`, is a warning, an error or a stack trace.
     pub fn is_failure_output(&mut self, state: Option<&MultilineState>, head: &Envelope) -> bool {
         if let Some(state) = state {
-            return state.is_failure || state.is_in_trace;
+            return state.is_failure
+                || state.is_in_trace
+                || stack_trace::is_class_line(&state.head);
         }
         let mut trial = self.start_trial();
         let text = decode_output(head.content, trial.arena);
         trial.find_level(text) >= Some(Level::Warn)
             || crash::find_message_level(text, trial.arena).is_some()
+            || stack_trace::is_class_line(text)
     }
 
     /// Whether the container output `piece` plainly starts a new event, though the line that starts with
@@ -340,17 +373,17 @@ impl Classifier {
     }
 }
 
-/// Whether a program may have written both container records for one call to its logger.
-pub fn is_written_together(earlier: &Envelope, later: &Envelope) -> bool {
+/// Whether the two container records are at most `limit` apart.
+pub fn is_written_together(earlier: &Envelope, later: &Envelope, limit: Micros) -> bool {
     let [earlier, later] = [earlier, later].map(|line| Timestamp::parse_value(line.time));
-    is_written_within(earlier, later, MAX_WRITE_DURATION)
+    is_written_within(earlier, later, limit)
 }
 
-/// Whether `earlier` and `later` are at most `limit` apart, or one is unknown.
+/// Whether `earlier` and `later` are at most `limit` or one unit of their resolution apart, or one is unknown.
 fn is_written_within(earlier: Option<Timestamp>, later: Option<Timestamp>, limit: Micros) -> bool {
-    earlier
-        .zip(later)
-        .is_none_or(|(earlier, later)| later.measure_since(earlier).abs() <= limit)
+    earlier.zip(later).is_none_or(|(earlier, later)| {
+        later.measure_since(earlier).abs() <= limit.max(later.resolution.as_micros())
+    })
 }
 
 fn decode_output<'a>(content: Scalar<'a>, arena: &'a Bump) -> &'a [u8] {
@@ -366,6 +399,23 @@ fn is_access_line(line: &[u8]) -> bool {
     words.any(|word| equals_any(word, &HTTP_METHODS))
         && words.next().is_some_and(|path| path[0] == b'/')
         && (words.take(2)).any(|word| matches!(word, [b'1'..=b'5', b'0'..=b'9', b'0'..=b'9']))
+}
+
+/// Whether `head`, the kept start of a line with `level`, is a server's report of a request. No stack trace is part of that.
+fn is_served_request(head: &[u8], level: Option<Level>) -> bool {
+    let mut words = head
+        .split(|byte| b" \"()|".contains(byte))
+        .filter(|word| !word.is_empty());
+    let is_status = |word: &[u8]| matches!(word, [b'1'..=b'5', b'0'..=b'9', b'0'..=b'9']);
+    let has_earlier_status = || {
+        head.split(|&byte| byte == b'|')
+            .any(|cell| is_status(cell.trim_ascii()))
+    };
+    let has_protocol = || memchr::memmem::find(head, b"HTTP/").is_some();
+    words.any(|word| equals_any(word, &HTTP_METHODS))
+        && words.next().is_some_and(|path| path[0] == b'/')
+        && (words.any(is_status) || head.len() == KEPT_HEAD_BYTES || has_earlier_status())
+        && (level.is_none() || has_protocol())
 }
 
 /// Whether `line` is an access line without a timestamp, with no word before its method other than an address.
@@ -398,6 +448,16 @@ fn is_structured(line: &[u8]) -> bool {
 
 fn measure_indent(line: &[u8]) -> usize {
     skip_while(line, 0, is_blank)
+}
+
+/// Whether `line` has spaces in place of the timestamp of the event's first line, and then a level in the same column.
+fn has_blank_time(state: &MultilineState, line: &[u8]) -> bool {
+    state.level_start.is_some_and(|start| {
+        skip_while(line, 0, |byte| byte == b' ') == start && {
+            let end = skip_while(line, start, |byte| byte.is_ascii_uppercase());
+            line.get(end) == Some(&b' ') && Level::parse(&line[start..end]).is_some()
+        }
+    })
 }
 
 struct Trial<'a> {
@@ -503,13 +563,20 @@ impl<'a> Trial<'a> {
             && level.is_none_or(|level| level >= Level::Error)
             && self.is_crash_head(head);
         let is_in_trace = is_crash || stack_trace::is_trace_start(head);
-        let announces_body =
-            matches!(kind, HeadKind::Timestamped { .. }) && head.trim_ascii_end().ends_with(b":");
+        let ends_in_colon = head.trim_ascii_end().ends_with(b":");
+        let announces_body = matches!(kind, HeadKind::Timestamped { .. }) && ends_in_colon;
         MultilineState {
             time_start,
+            level_start: (time_start.or(head.starts_with(b"        ").then_some(0))).and_then(
+                |time_start| {
+                    Some(header.find_level_range(spaced_head)?.start)
+                        .filter(|&start| start > time_start)
+                },
+            ),
             header_time,
             has_value_time,
             is_pattern_match,
+            ends_in_colon,
             announces_body,
             has_list: announces_body,
             is_in_body: announces_body,
@@ -538,7 +605,9 @@ impl<'a> Trial<'a> {
             } else {
                 u8::from(is_crash && crash::has_second_line(head))
             },
-            traceback: PrefixedTraceback::open(head, head),
+            trace_phase: TracePhase::Absent.advance(head),
+            follows_blank_line: false,
+            traceback: PrefixedTraceback::open(head, head, rules),
             repeated_header: None,
         }
     }
@@ -577,18 +646,60 @@ impl<'a> Trial<'a> {
             .is_some()
     }
 
-    /// No form identifies the lines of a message or the name of an exception, so the stack frame after them does.
     fn classify_line(&mut self, state: &mut MultilineState, line: &[u8]) -> Membership {
         if let Some(regex) = self.event_start {
             return (!regex.is_match(line)).into();
         }
+        if self.starts_own_trace(state, line) {
+            return Membership::Unrelated;
+        }
+        let membership = self.classify_by_form(state, line);
+        if membership != Membership::Unrelated {
+            state.trace_phase = state.trace_phase.advance(line);
+            state.follows_blank_line = line.is_empty();
+        }
+        membership
+    }
+
+    /// Whether `line` starts a stack trace that is no part of the event: that has a whole one, or can have none.
+    fn starts_own_trace(&mut self, state: &MultilineState, line: &[u8]) -> bool {
+        if !matches!(state.kind, HeadKind::Other | HeadKind::Timestamped { .. })
+            || !matches!(line, [b'A'..=b'Z' | b'a'..=b'z', ..] | [b' ', b' ', b'+', ..])
+        {
+            return false;
+        }
+        let head = &state.head[..];
+        let is_record =
+            state.has_timestamp || state.level.is_some() && !stack_trace::has_exception_name(head);
+        match state.trace_phase {
+            TracePhase::Absent if state.is_failure || state.is_in_trace => false,
+            TracePhase::Absent => {
+                trace_extent::may_start_trace(line)
+                    && (is_served_request(head, state.level)
+                        || !trace_extent::announces_trace(head)
+                            && (head.starts_with(b"{") || !is_record && !self.has_id(head)))
+            }
+            // A program may print exceptions without their frames, and the JVM drops those of a frequent one.
+            TracePhase::BeforeFrames => {
+                !state.has_frame
+                    && stack_trace::has_exception_name(head)
+                    && stack_trace::find_type_name(head) == stack_trace::find_type_name(line)
+            }
+            // A message that has a stack trace ends with its line break, and the logger may add its own.
+            _ if is_record && state.follows_blank_line => false,
+            phase => phase.is_ended_by(line),
+        }
+    }
+
+    /// No form identifies the lines of a message or the name of an exception, so the stack frame after them does.
+    fn classify_by_form(&mut self, state: &mut MultilineState, line: &[u8]) -> Membership {
         // A traceback from the outermost frame is a crash, and no part of an earlier record that reports no failure.
         if std::mem::take(&mut state.awaits_first_frame) {
             if stack_trace::is_outermost_frame(line) {
                 return Membership::Unrelated;
             }
             state.is_in_trace = true;
-            self.classify_line(state, TRACEBACK.as_bytes());
+            self.classify_by_form(state, TRACEBACK.as_bytes());
         } else if (equals_any(line, &[TRACEBACK, GROUP_TRACEBACK])
             || crash::is_syntax_error_location(line))
             && !state.is_in_trace
@@ -601,7 +712,7 @@ impl<'a> Trial<'a> {
             state.awaits_first_frame = true;
             return Membership::Tentative;
         }
-        if self.is_padded_record(state, line) {
+        if self.is_padded_record(state, line) || has_blank_time(state, line) {
             return Membership::Unrelated;
         }
         if std::mem::take(&mut state.awaits_detail) {
@@ -645,6 +756,15 @@ impl<'a> Trial<'a> {
             && line.starts_with(ELIXIR_EXCEPTION_PREFIX.as_bytes());
         let is_member = match state.tentative_text_count {
             _ if is_elixir_exception => true,
+            // The exception that ends a traceback may have any name.
+            0 if state.awaits_exception
+                && state.has_frame
+                && stack_trace::find_type_name(line).is_some()
+                && !self.starts_event(line, true)
+                && !self.is_crash_head(line) =>
+            {
+                true
+            }
             0 if state.has_elixir_exception && starts_with_any(line, &ELIXIR_REPORT_LINES) => true,
             _ if is_in_python_message && stack_trace::continues_python_exception(line) => true,
             0 => {
@@ -678,7 +798,11 @@ impl<'a> Trial<'a> {
             MAX_MESSAGE_LINES
         } else if state.has_frame {
             0
-        } else if !state.has_line_times && (state.has_whole_message || !state.has_exception) {
+        } else if !state.has_line_times
+            && (state.has_whole_message
+                && !(state.tentative_count == 0 && trace_extent::may_start_trace(line))
+                || !state.has_exception)
+        {
             // Any time may have passed since the first line.
             0
         } else if state.is_failure {
@@ -764,7 +888,7 @@ impl<'a> Trial<'a> {
     fn has_time_of_record(&self, head: &[u8], line: &[u8]) -> bool {
         let [earlier, later] =
             [head, line].map(|text| Some(Header::parse_time(text, self.file.header_rules)?.0));
-        let limit = if prefixed::starts_exception(line) {
+        let limit = if prefixed::starts_exception(line) || line.ends_with(TRACEBACK.as_bytes()) {
             MAX_WRITE_DURATION
         } else {
             MAX_STALLED_WRITE_DURATION
@@ -777,7 +901,7 @@ impl<'a> Trial<'a> {
         if let (HeadKind::Timestamped { .. }, [b'\t', b'!'..=b'~', ..], Syntax::Auto) =
             (state.kind, line, self.syntax)
             && self.file.columns.is_empty()
-            && !stack_trace::may_open_traceback(line, line)
+            && !stack_trace::may_open_traceback(line)
         {
             state.awaits_second_line = false;
             return true;
@@ -786,15 +910,25 @@ impl<'a> Trial<'a> {
             .traceback
             .as_mut()
             .is_some_and(|traceback| traceback.is_continued_by(line))
+            && self.has_time_of_record(&state.head, line)
         {
             return true;
         }
-        if let Some(traceback) = PrefixedTraceback::open(&state.head, line) {
+        if let Some(traceback) = PrefixedTraceback::open(&state.head, line, self.file.header_rules)
+            && state.traceback.is_none()
+            && self.has_time_of_record(&state.head, line)
+        {
             state.traceback = Some(traceback);
             return true;
         }
         if self.continues_repeated_header(state, line) && self.has_time_of_record(&state.head, line)
             || prefixed::is_bare_detail(line)
+            || repeated_header::continues_message(
+                &state.head,
+                state.ends_in_colon,
+                line,
+                self.file.header_rules,
+            )
         {
             return true;
         }

@@ -15,7 +15,7 @@ pub struct Envelope<'a> {
     pub content: Scalar<'a>,
     /// The line goes on in a later piece of the same stream.
     pub is_partial: bool,
-    format: EnvelopeFormat,
+    pub format: EnvelopeFormat,
     pub stream: &'a [u8],
     pub time: &'a [u8],
     /// The whole Docker record, if it has other members, such as `attrs`.
@@ -35,12 +35,8 @@ impl<'a> Envelope<'a> {
         }
     }
 
-    /// The output of a service in an entry of the journal, which has its own fields.
-    pub fn from_journal_entry(
-        content: Scalar<'a>,
-        is_partial: bool,
-        time: &'a [u8],
-    ) -> Envelope<'a> {
+    /// The output of a service in an entry of the journal or of syslog, which has its own fields.
+    pub fn from_entry(content: Scalar<'a>, is_partial: bool, time: &'a [u8]) -> Envelope<'a> {
         Envelope {
             content,
             is_partial,

@@ -1,13 +1,18 @@
 //! Groups lines into frames. A frame's extent depends only on its own lines and a bounded number of lines after them.
 
-use crate::framing::continuation::{Classifier, Membership, MultilineState, is_obvious_boundary};
+use crate::context::FileLayout;
+use crate::framing::continuation::{
+    Classifier, Membership, MultilineState, has_boundary_form, is_obvious_boundary,
+};
+use crate::framing::entries::Entries;
 use crate::framing::envelope::Envelope;
 use crate::framing::interleaved::{Interleaving, MAX_GAP_LINES, Run};
-use crate::framing::journal::Entries;
+use crate::framing::journal::JournalEntry;
 use crate::framing::line::{Ending, Line, trim_line};
-use crate::framing::repeated_header;
 pub use crate::framing::streams::Piece;
 use crate::framing::streams::Streams;
+use crate::framing::wrapped::{EvidenceFinder, WrappedLine};
+use crate::framing::{prefixed, repeated_header};
 use crate::limits::MAX_FRAME_BYTES;
 use crate::scan::skip_while;
 use crate::structured::journal_json::find_entry_time;
@@ -33,7 +38,9 @@ pub struct Framer<'a> {
     pub pieces: Vec<Piece<'a>>,
     /// The lines of the last frame if it has several events whose plain lines interleave, and otherwise empty.
     pub runs: Vec<Run>,
-    entries: Entries<'a>,
+    entries: Entries<'a, JournalEntry<'a>>,
+    wrapped_lines: Entries<'a, WrappedLine<'a>>,
+    evidence_finder: EvidenceFinder,
 }
 
 impl<'a> Framer<'a> {
@@ -46,7 +53,9 @@ impl<'a> Framer<'a> {
             envelope: None,
             pieces: Vec::new(),
             runs: Vec::new(),
-            entries: Entries::default(),
+            entries: Entries::new(),
+            wrapped_lines: Entries::new(),
+            evidence_finder: EvidenceFinder::default(),
         }
     }
 
@@ -65,49 +74,105 @@ impl<'a> Framer<'a> {
                 },
                 classifier,
             ),
-            None if find_entry_time(head.bytes).is_some() => {
+            None if find_entry_time(head.bytes).is_some()
+                && (self.entries).start_frame(head, &classifier.format.context.layout) =>
+            {
                 let input = (self.bytes, self.is_end);
-                let frame = (self.entries).find_frame(head, input, &mut self.runs, classifier);
+                let frame = (self.entries).find_frame(input, &mut self.runs, classifier);
                 self.lookahead = self.entries.get_next_line();
                 frame
             }
-            None => {
-                let mut multiline = None;
-                let mut previous = head.bytes;
-                let frame = self.extend_frame(head, |line, envelope| {
-                    let previous = std::mem::replace(&mut previous, line.bytes);
-                    let columns = classifier.format.context.layout.columns.first();
-                    let may_continue = envelope.is_none()
-                        && !columns.is_some_and(|columns| {
-                            columns.is_header_boundary(previous, line.bytes)
-                        })
-                        && (multiline.is_some()
-                            || classifier.format.event_start.is_some()
-                            || !is_obvious_boundary(
-                                &classifier.format.context.layout,
-                                head.bytes,
-                                line.bytes,
-                            ));
-                    if may_continue {
-                        classifier.continues_lines(&mut multiline, &head, line)
-                    } else {
-                        Membership::Unrelated
-                    }
-                })?;
-                match multiline.filter(MultilineState::has_prefixed_trace) {
-                    Some(state) => self.collect_runs(frame, head, Some(state), classifier),
-                    None if frame.text_end == head.get_end()
-                        && repeated_header::has_exception_after_header(head.bytes)
-                        && self.may_have_late_frame(&frame.range)? =>
-                    {
-                        self.collect_runs(frame, head, None, classifier)
-                    }
-                    None => Some(frame),
-                }
+            None if classifier.format.context.layout.wrapper.is_some()
+                && classifier.format.event_start.is_none() =>
+            {
+                self.collect_wrapped_lines(head, classifier)
             }
+            None => self.collect_lines(head, classifier),
         }?;
         self.consumed = frame.range.end;
         Some(frame)
+    }
+
+    /// The frame of `head`, which is in no envelope.
+    #[inline(always)]
+    fn collect_lines(&mut self, head: Line<'a>, classifier: &mut Classifier) -> Option<Frame> {
+        let (frame, multiline) = self.collect_adjacent_lines(head, classifier, |_, _| None)?;
+        match multiline.filter(MultilineState::has_prefixed_trace) {
+            Some(state) => self.collect_runs(frame, head, Some(state), classifier),
+            None if frame.text_end == head.get_end()
+                && repeated_header::has_exception_after_header(head.bytes)
+                && self.may_have_late_frame(&frame.range)? =>
+            {
+                self.collect_runs(frame, head, None, classifier)
+            }
+            None => Some(frame),
+        }
+    }
+
+    /// The event of `head` and the lines that directly follow it. `decide` can settle whether a line is a member.
+    #[inline(always)]
+    fn collect_adjacent_lines(
+        &mut self,
+        head: Line<'a>,
+        classifier: &mut Classifier,
+        decide: impl Fn(&FileLayout, &[u8]) -> Option<bool>,
+    ) -> Option<(Frame, Option<MultilineState>)> {
+        let (mut multiline, mut previous) = (None, head);
+        let frame = self.extend_frame(head, |line, envelope| {
+            let previous = std::mem::replace(&mut previous, *line);
+            let file = &classifier.format.context.layout;
+            let may_continue = envelope.is_none()
+                && !(file.columns.first())
+                    .is_some_and(|columns| columns.is_header_boundary(previous.bytes, line.bytes))
+                && decide(file, line.bytes).unwrap_or_else(|| {
+                    multiline.is_some()
+                        || classifier.format.event_start.is_some()
+                        || !is_obvious_boundary(file, head.bytes, line.bytes)
+                });
+            if may_continue {
+                let follows_blank_line = line.start > previous.get_next_start();
+                classifier.continues_lines(&mut multiline, &head, line, follows_blank_line)
+            } else {
+                Membership::Unrelated
+            }
+        })?;
+        Some((frame, multiline))
+    }
+
+    /// The frame of `head` in a file with a wrapper. Lines without a header and the parts of a database's record
+    /// continue a line as in any other file.
+    #[inline(never)]
+    fn collect_wrapped_lines(
+        &mut self,
+        head: Line<'a>,
+        classifier: &mut Classifier,
+    ) -> Option<Frame> {
+        let file = &classifier.format.context.layout;
+        let may_have_evidence = self.evidence_finder.may_follow(&head, self.bytes, file);
+        if may_have_evidence {
+            if !self.wrapped_lines.start_frame(head, file) {
+                return self.collect_lines(head, classifier);
+            }
+            let input = (self.bytes, self.is_end);
+            let frame = (self.wrapped_lines).find_frame(input, &mut self.runs, classifier)?;
+            if frame.text_end > head.get_end() {
+                self.lookahead = None;
+                return Some(frame);
+            }
+        }
+        let decide = |file: &FileLayout, line: &[u8]| {
+            if !may_have_evidence && has_boundary_form(head.bytes, line) {
+                return Some(false);
+            }
+            WrappedLine::parse(line, file)?;
+            WrappedLine::parse(head.bytes, file)?;
+            Some(prefixed::is_database_part(
+                head.bytes,
+                line,
+                file.header_rules,
+            ))
+        };
+        Some(self.collect_adjacent_lines(head, classifier, decide)?.0)
     }
 
     #[inline(always)]

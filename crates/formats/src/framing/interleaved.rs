@@ -7,6 +7,9 @@ use std::ops::Range;
 
 /// The most lines of other events between two lines of a stack trace.
 pub const MAX_GAP_LINES: usize = 16;
+/// The same for a failure or a cut line in an envelope that names each line's writer. journald takes up to 48 KiB from one
+/// service at a time, and a container's runtime a similar buffer from one stream.
+pub const MAX_FAILURE_GAP_LINES: usize = 1024;
 
 /// Adjacent lines of one event, with the last one's newline.
 pub struct Run {
@@ -110,7 +113,8 @@ impl<'a> Interleaving<'a> {
                     last.head.bytes,
                     line.bytes,
                 ))
-            && classifier.continues_lines(&mut last.state, &last.head, line) == Membership::Member
+            && classifier.continues_lines(&mut last.state, &last.head, line, false)
+                == Membership::Member
         {
             return Some(earlier.len());
         }

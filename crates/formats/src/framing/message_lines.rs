@@ -5,6 +5,7 @@
 
 use crate::fields::record::Record;
 use crate::framing::time_prefix::{self, MAX_ZONE_LAG, PrefixedLine};
+use crate::framing::trace_extent;
 use crate::scan::{find_any, is_blank};
 use crate::text::header::Header;
 use crate::time::clock::Clock;
@@ -235,6 +236,7 @@ fn review_text_event(
     } else if format.context.layout.loggers.are_undated_levels_usual
         && level.is_some()
         && ends_in_colon(get_first_line(text))
+        && !trace_extent::is_traceback_start(get_first_line(text))
     {
         let is_lowercase = text[0].is_ascii_lowercase();
         clock.state.message_end = MessageEnd::UndatedColon { is_lowercase };
@@ -329,8 +331,9 @@ fn review_undated_line(
     let file = &format.context.layout;
     let line = || get_first_line(text);
     let has_level = record.canonical.level.is_some();
-    let starts_with_level =
-        || has_level && Header::parse(line(), file.header_rules).is_level_leading;
+    let starts_with_level = || {
+        has_level && !is_blank(text[0]) && Header::parse(line(), file.header_rules).is_level_leading
+    };
     let is_undecided = match previous_end {
         MessageEnd::Closed | MessageEnd::UndatedColon { .. } => false,
         MessageEnd::Failure => !file.loggers.has_undated_levels && starts_with_level(),

@@ -3,7 +3,7 @@
 use crate::framing::stack_trace;
 use crate::scan::{find_any, find_sequence, skip_alphanumeric, skip_while};
 use crate::tables::layouts::CONTROL_ESCAPES;
-use crate::tables::records::{CAUSE_PREFIX, DETAIL_SEPARATOR, DETAIL_WORDS, FRAME_PREFIXES};
+use crate::tables::records::{CAUSE_PREFIXES, DETAIL_SEPARATOR, DETAIL_WORDS, FRAME_PREFIXES};
 use crate::tables::{ends_with_any, equals_any, starts_with_any};
 use crate::text::header::{Header, HeaderRules};
 
@@ -28,6 +28,14 @@ fn find_payload(line: &[u8]) -> Option<&[u8]> {
     Some(&line[find_sequence(line, *b": ")? + 2..])
 }
 
+/// Whether `text` has the form `at a.B.c(B.java:7)`.
+pub fn is_unindented_call(text: &[u8]) -> bool {
+    text.strip_prefix(b"at ").is_some_and(|frame| {
+        frame.get(skip_alphanumeric(frame, 0, *b".$_/")) == Some(&b'(')
+            && matches!(frame, [.., b')' | b']'])
+    })
+}
+
 /// Whether `payload` continues a stack trace, or is a later part of a numbered message, such as `[7-2] text`.
 #[inline]
 fn is_continuing_payload(payload: &[u8]) -> bool {
@@ -49,14 +57,12 @@ fn is_continuing_payload(payload: &[u8]) -> bool {
                 .unwrap_or(payload);
             starts_with_any(unescaped.trim_ascii_start(), &FRAME_PREFIXES)
         }
-        [b'a', b't', b' ', frame @ ..] => {
-            frame.get(skip_alphanumeric(frame, 0, *b".$_/")) == Some(&b'(') && frame.ends_with(b")")
-        }
+        [b'a', b't', b' ', ..] => is_unindented_call(payload),
         [b'a'..=b'z', ..] => {
             let name = &payload[..skip_alphanumeric(payload, 0, *b".$")];
             name.contains(&b'.') && stack_trace::is_trace_start(payload)
         }
-        _ => payload.starts_with(CAUSE_PREFIX.as_bytes()),
+        _ => starts_with_any(payload, &CAUSE_PREFIXES),
     }
 }
 
@@ -90,6 +96,12 @@ pub fn may_continue(line: &[u8]) -> bool {
                 .and_then(|rest| find_sequence(rest, DETAIL_SEPARATOR))
                 .is_some_and(|offset| has_detail_word(colon + offset))
     })
+}
+
+/// Like [`is_continuation`], without the lines of stack traces.
+pub fn is_database_part(head: &[u8], line: &[u8], rules: HeaderRules) -> bool {
+    (is_detail(line) || find_payload(line).is_some_and(|payload| payload.starts_with(b"[")))
+        && is_continuation(head, line, rules)
 }
 
 /// Whether `line`, which has a header of its own, is part of the record that starts with `head`.

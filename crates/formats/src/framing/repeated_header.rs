@@ -1,16 +1,18 @@
 //! Stack traces of Java, Node, .NET and PHP whose every line repeats the logger's header, with a new timestamp.
 
 use crate::framing::stack_trace::has_exception_name;
-use crate::scan::{find_sequence, is_blank, mask_any, search_each, skip_alphanumeric, skip_while};
+use crate::scan::{
+    find_sequence, is_blank, mask_any, parse_decimal, search_each, skip_alphanumeric, skip_while,
+};
 use crate::structured::logfmt;
 use crate::tables::layouts::CONTROL_ESCAPES;
 use crate::tables::records::{
-    CALL_PREFIX, CAUSE_PREFIX, FRAME_PREFIXES, LINE_NUMBER_LABEL, NUMBERED_TRACE_START,
+    CALL_PREFIX, CAUSE_PREFIXES, FRAME_PREFIXES, LINE_NUMBER_LABEL, NUMBERED_TRACE_START,
     TRACE_REMARKS,
 };
 use crate::tables::starts_with_any;
 use crate::text::header::{Header, HeaderRules};
-use crate::text::tokens::Column;
+use crate::text::tokens::{Column, skip_separators};
 
 /// A cheap test of whether `line` ends as the first line of such a stack trace does. In a Docker record, `line` still
 /// has its escapes.
@@ -24,6 +26,10 @@ pub fn may_open(line: &[u8]) -> bool {
     };
     match line.trim_ascii_end() {
         [.., b')'] | [.., b':'] | [.., b':', b'"'] | [.., b':', b'\\', b'"'] => true,
+        // Logback and Log4j 2 end a frame with its archive, as in `(B.java:7) ~[a.jar:1]`.
+        [text @ .., b']'] => memchr::memrchr(b'[', text).is_some_and(|start| {
+            matches!(text[..start], [.., b')', b' '] | [.., b')', b' ', b'~'])
+        }),
         [.., b'0'..=b'9'] => {
             let text = strip_number(line);
             text.ends_with(LINE_NUMBER_LABEL.as_bytes()) || text.ends_with(b":")
@@ -92,6 +98,45 @@ fn is_indented_header(text: &[u8], rules: HeaderRules) -> bool {
     is_indented && header.time.is_some() && memchr::memmem::find(text, line_feed).is_none()
 }
 
+/// Whether both lines start with the same timestamp of the form `2024-03-05 10:00:00.123456`.
+#[inline]
+pub fn has_same_microsecond(head: &[u8], line: &[u8]) -> bool {
+    const LENGTH: usize = "2024-03-05 10:00:00.123456".len();
+    line.first_chunk::<LENGTH>().is_some_and(|time| {
+        Some(time) == head.first_chunk()
+            && matches!(time, [.., b'.' | b',', a, b, c, d, e, f] if [a, b, c, d, e, f].into_iter().all(u8::is_ascii_digit))
+    })
+}
+
+/// Whether `line` is a later line of the message of `head`, whose logger repeats its header on each: the microsecond, the
+/// level and the column after it are equal. Since a coarse clock gives separate records one microsecond, the first line
+/// must end in a colon, or the header in an Erlang process such as `<0.730.0>`.
+pub fn continues_message(
+    head: &[u8],
+    ends_in_colon: bool,
+    line: &[u8],
+    rules: HeaderRules,
+) -> bool {
+    if !has_same_microsecond(head, line) {
+        return false;
+    }
+    let level = Header::parse(head, rules).find_level_range(head);
+    let start = level.map(|level| skip_separators(head, level.end));
+    let Some(column) =
+        (start.filter(|&start| start < head.len())).map(|start| Column::parse(head, start))
+    else {
+        return false;
+    };
+    let is_process = column.whole.starts_with(b"<")
+        && column
+            .text
+            .split(|&byte| byte == b'.')
+            .map(parse_decimal)
+            .map(|it| it.is_some())
+            .eq([true; 3]);
+    column.is_bracketed && (is_process || ends_in_colon) && line.starts_with(&head[..column.end])
+}
+
 /// The header that the lines of one stack trace share.
 #[derive(Clone)]
 pub struct RepeatedHeader {
@@ -136,7 +181,7 @@ impl RepeatedHeader {
             end > start && text[end..].starts_with(separator)
         };
         let is_indented = indent > 1 || payload.starts_with(b"\t");
-        let is_trace_line = text.starts_with(CAUSE_PREFIX.as_bytes())
+        let is_trace_line = starts_with_any(text, &CAUSE_PREFIXES)
             || text.starts_with(b"#") && follows_number(1, b" ")
             || indent > 0 && follows_number(0, b". ") && text.contains(&b'(')
             || is_indented

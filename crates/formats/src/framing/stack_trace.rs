@@ -3,14 +3,16 @@
 use crate::Level;
 use crate::scan::{is_blank, skip_alphanumeric, skip_while};
 use crate::tables::records::{
-    CAUSE_PREFIX, CHAIN_LINES, EXCEPTION_DETAILS, EXCEPTION_SUFFIXES, FAILURE_STEMS,
+    CAUSE_PREFIXES, CHAIN_LINES, EXCEPTION_DETAILS, EXCEPTION_SUFFIXES, FAILURE_STEMS,
     FRAME_PREFIXES, GROUP_MARGIN, OUTERMOST_FUNCTIONS, TRACE_LINES, TRACE_STARTS, TRACEBACK,
     TRACEBACK_CONTEXT_COLUMN, TRACEBACK_FRAME, TYPE_SUFFIXES, VALIDATION_MARKERS,
 };
 use crate::tables::{ends_with_any, equals_any, starts_with_any};
+use crate::text::header::{Header, HeaderRules};
+use std::ops::Range;
 
 /// The identifier or dotted name that `line` starts with, if a colon or the end of the line follows it.
-fn find_type_name(line: &[u8]) -> Option<&[u8]> {
+pub fn find_type_name(line: &[u8]) -> Option<&[u8]> {
     let end = skip_alphanumeric(line, 0, *b"._$");
     let is_name = line.first()?.is_ascii_alphabetic()
         && matches!(line[end..], [] | [b':', ..] | [b' ', b'(' | b'[', ..]);
@@ -27,7 +29,7 @@ fn is_exception(name: &[u8]) -> bool {
 
 /// Whether `line` names an exception whose message, which may have several lines, precedes its frames.
 pub fn is_exception_head(line: &[u8]) -> bool {
-    line.starts_with(CAUSE_PREFIX.as_bytes())
+    starts_with_any(line, &CAUSE_PREFIXES)
         || find_type_name(line).is_some_and(|name| {
             name.contains(&b'.') && name.ends_with(EXCEPTION_SUFFIXES[0].as_bytes())
         })
@@ -76,9 +78,16 @@ pub fn is_any_frame(line: &[u8]) -> bool {
                     || line[0] == b'\t' && matches!(rest, [] | [b' ', b'+', ..])),
         )
     };
-    is_frame(line)
-        || text.starts_with(b"#") && matches!(skip_digits(1), Some([b' ', b'/' | b'{' | b'[', ..]))
-        || is_location() == Some(true)
+    is_frame(line) || is_numbered_frame(text) || is_location() == Some(true)
+}
+
+/// Whether `line` has the form `#0 /a.php(7)`.
+pub fn is_numbered_frame(line: &[u8]) -> bool {
+    matches!(line, [b'#', b'0'..=b'9', ..])
+        && matches!(
+            line[skip_while(line, 1, |byte| byte.is_ascii_digit())..],
+            [b' ', b'/' | b'{' | b'[', ..]
+        )
 }
 
 /// Whether `line` is the frame with which the traceback of an uncaught Python exception starts.
@@ -89,8 +98,13 @@ pub fn is_outermost_frame(line: &[u8]) -> bool {
 
 /// Whether `line` has a word of [`FAILURE_STEMS`], in any letter case.
 pub fn mentions_failure(line: &[u8]) -> bool {
+    has_stem(line, &FAILURE_STEMS)
+}
+
+/// Whether `line` has one of `stems`, in any letter case.
+pub fn has_stem(line: &[u8], stems: &[&str]) -> bool {
     let lower = line.to_ascii_lowercase();
-    FAILURE_STEMS
+    stems
         .iter()
         .any(|stem| memchr::memmem::find(&lower, stem.as_bytes()).is_some())
 }
@@ -106,14 +120,18 @@ pub fn is_trace_start(line: &[u8]) -> bool {
         || find_type_name(line).is_some_and(is_exception)
 }
 
-/// Whether `line` continues a stack trace.
-pub fn is_trace_line(line: &[u8]) -> bool {
-    let is_class = |name: &[u8]| {
+/// Whether `line` starts with the name of a class, as an exception with any name does.
+pub fn is_class_line(line: &[u8]) -> bool {
+    find_type_name(line).is_some_and(|name| {
         let last_segment = name.rsplit(|&byte| byte == b'.').next().unwrap_or(name);
         let is_camel_case = last_segment.first().is_some_and(u8::is_ascii_uppercase)
             && last_segment.iter().any(u8::is_ascii_lowercase);
         is_camel_case && (last_segment.len() < name.len() || ends_with_any(name, &TYPE_SUFFIXES))
-    };
+    })
+}
+
+/// Whether `line` continues a stack trace.
+pub fn is_trace_line(line: &[u8]) -> bool {
     let is_function = || {
         let name = line.split(|&byte| byte == b'(').next().unwrap_or(line);
         name.contains(&b'.') && !name.contains(&b' ') && line[0].is_ascii_lowercase()
@@ -127,35 +145,49 @@ pub fn is_trace_line(line: &[u8]) -> bool {
     };
     line.first().is_none_or(|&byte| is_blank(byte))
         || starts_with_any(line, &TRACE_LINES)
-        || find_type_name(line).is_some_and(is_class)
+        || is_class_line(line)
         || is_function()
         || has_address()
 }
 
-/// A cheap test that is true whenever [`PrefixedTraceback::open`] may accept `head` or `line`.
+/// A cheap test that is true whenever [`PrefixedTraceback::open`] may accept `line`.
 #[inline]
-pub fn may_open_traceback(head: &[u8], line: &[u8]) -> bool {
-    [head, line]
-        .iter()
-        .any(|text| matches!(text, [.., b')', b':'] | [.., b')', b':', b'\r']))
+pub fn may_open_traceback(line: &[u8]) -> bool {
+    matches!(line, [.., b')', b':'] | [.., b')', b':', b'\r'])
+}
+
+/// Whether the two texts of equal length differ only in hexadecimal digits.
+fn have_same_form(left: &[u8], right: &[u8]) -> bool {
+    (left.iter().zip(right)).all(|(a, b)| a == b || a.is_ascii_hexdigit() && b.is_ascii_hexdigit())
 }
 
 /// A traceback whose every line repeats the logger's prefix.
 #[derive(Clone)]
 pub struct PrefixedTraceback {
     prefix: Vec<u8>,
+    /// The bytes of `prefix` that may differ on each line.
+    time_range: Range<usize>,
     /// The exception line, which is not indented, has been seen.
     has_exception: bool,
+    /// The last unindented line ends in a colon, as those between chained exceptions do.
+    announces_traceback: bool,
 }
 
 impl PrefixedTraceback {
-    /// Starts a traceback if `line` opens one with the time, process and logger of `head`.
-    pub fn open(head: &[u8], line: &[u8]) -> Option<PrefixedTraceback> {
+    /// Starts a traceback if `line` opens one with the process and logger of `head`. The caller compares their times.
+    pub fn open(head: &[u8], line: &[u8], rules: HeaderRules) -> Option<PrefixedTraceback> {
         let prefix = line
             .strip_suffix(TRACEBACK.as_bytes())?
             .strip_suffix(b" ")?;
         // The traceback may have another level, and lack the request context in brackets.
         let is_shared = |column: &&[u8]| Level::parse(column).is_none();
+        let time_range = Header::parse_time(line, rules).map_or(0..0, |(_, range)| range);
+        let mut head = head.to_vec();
+        if let Some(time) = head.get_mut(time_range.clone())
+            && have_same_form(time, &line[time_range.clone()])
+        {
+            time.copy_from_slice(&line[time_range.clone()]);
+        }
         let columns = prefix.split(|&byte| byte == b' ').filter(is_shared);
         let head_columns = head.split(|&byte| byte == b' ').filter(is_shared);
         let is_same_record = prefix.iter().any(u8::is_ascii_digit)
@@ -168,18 +200,28 @@ impl PrefixedTraceback {
                 .all(|(_, (column, head_column))| column == head_column);
         is_same_record.then(|| PrefixedTraceback {
             prefix: prefix.to_vec(),
+            time_range,
             has_exception: false,
+            announces_traceback: false,
         })
     }
 
     pub fn is_continued_by(&mut self, line: &[u8]) -> bool {
-        match line.strip_prefix(self.prefix.as_slice()) {
+        let has_prefix = |(start, _): &(&[u8], &[u8])| {
+            have_same_form(start, &self.prefix)
+                && (0..start.len()).all(|index| {
+                    start[index] == self.prefix[index] || self.time_range.contains(&index)
+                })
+        };
+        let parts = line.split_at_checked(self.prefix.len()).filter(has_prefix);
+        match parts.map(|(_, rest)| rest) {
             Some([] | [b' '] | [b' ', b' ' | b'\t', ..]) => true,
             Some([b' ', text @ ..]) if text == TRACEBACK.as_bytes() => {
                 self.has_exception = false;
-                true
+                std::mem::take(&mut self.announces_traceback)
             }
             Some([b' ', text @ ..]) => {
+                self.announces_traceback = text.trim_ascii_end().ends_with(b":");
                 !std::mem::replace(&mut self.has_exception, true) || is_trace_line(text)
             }
             _ => false,

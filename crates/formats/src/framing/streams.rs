@@ -1,10 +1,12 @@
 //! Assigns the records of a container runtime to events. The lines of stdout and stderr may interleave.
 
+use crate::EnvelopeFormat;
 use crate::framing::continuation::{
-    Classifier, Membership, MultilineState, is_obvious_boundary, is_written_together,
+    Classifier, MAX_BURST_DURATION, MAX_WRITE_DURATION, Membership, MultilineState,
+    is_obvious_boundary, is_written_together,
 };
 use crate::framing::envelope::Envelope;
-use crate::framing::interleaved::MAX_GAP_LINES;
+use crate::framing::interleaved::{MAX_FAILURE_GAP_LINES, MAX_GAP_LINES};
 use crate::framing::line::{Ending, Line, trim_line};
 use crate::limits::MAX_FRAME_BYTES;
 
@@ -138,7 +140,7 @@ impl<'a> Streams<'a> {
                 && self.find_later_member(index, line.start, classifier)
     }
 
-    /// Whether a line from `start` on is a member of the event of the stream `index`, after tentative ones and a few of
+    /// Whether a line from `start` on is a member of the event of the stream `index`, after tentative ones and those of
     /// the other stream.
     #[inline(never)]
     fn find_later_member(
@@ -160,7 +162,18 @@ impl<'a> Streams<'a> {
             };
             if next.get_stream_index() != index {
                 gap_line_count += 1;
-                if gap_line_count > MAX_GAP_LINES || !is_written_together(&trial.last, &next) {
+                // A runtime copies each stream a buffer at a time. Only a stack trace is worth a long search.
+                let is_in_trace = trial
+                    .multiline
+                    .as_ref()
+                    .is_some_and(MultilineState::has_trace);
+                let max_duration = match gap_line_count <= MAX_GAP_LINES || is_in_trace {
+                    true => MAX_WRITE_DURATION,
+                    false => MAX_BURST_DURATION,
+                };
+                if gap_line_count > MAX_FAILURE_GAP_LINES
+                    || !is_written_together(&trial.last, &next, max_duration)
+                {
                     return false;
                 }
                 continue;
@@ -196,8 +209,12 @@ impl<'a> OpenEvent<'a> {
     pub fn add_piece(&mut self, next: &Envelope<'a>, classifier: &mut Classifier) -> Membership {
         let head = self.first.envelope.content;
         let membership = if self.last.is_partial {
-            // Docker gives all pieces of a line one time. Otherwise the rest of the line may have been lost.
-            match next.time == self.last.time || !classifier.restarts_output(head, next.content) {
+            // Docker gives all pieces of a line one time, and other runtimes write them at once. Otherwise the rest of the
+            // line may have been lost.
+            let is_same_write = next.time == self.last.time
+                || next.format == EnvelopeFormat::Cri
+                    && is_written_together(&self.last, next, MAX_BURST_DURATION);
+            match is_same_write || !classifier.restarts_output(head, next.content) {
                 true if self.is_tentative => Membership::Tentative,
                 is_member => is_member.into(),
             }

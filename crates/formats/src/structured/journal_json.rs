@@ -5,6 +5,7 @@ use crate::escape::{ESCAPE, strip_color, unescape};
 use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::Record;
 use crate::framing::line::trim_line;
+use crate::framing::trace_extent;
 use crate::parse::{add_logged_fields, add_message_fields};
 use crate::scan::{find_any, parse_decimal};
 use crate::structured::json_scanner::{Scalar, Scanner};
@@ -26,6 +27,9 @@ pub enum Member {
     StreamId,
     ProcessId,
     LineBreak,
+    ContainerId,
+    ContainerPartial,
+    Priority,
 }
 
 /// The `__REALTIME_TIMESTAMP` of `line`, if that starts like an entry. journalctl's own lines have their keys in any order.
@@ -51,12 +55,15 @@ pub fn may_have_byte_array(text: &[u8]) -> bool {
 
 /// Where the JSON value of `member` is in the entry `line`. No string has the key, since its quotes would be escaped.
 pub fn find_value(line: &[u8], member: Member) -> Option<Range<usize>> {
-    static KEYS: LazyLock<[Finder; 4]> = LazyLock::new(|| {
+    static KEYS: LazyLock<[Finder; 7]> = LazyLock::new(|| {
         [
             r#","MESSAGE":"#,
             r#","_STREAM_ID":"#,
             r#","_PID":"#,
             r#","_LINE_BREAK":"#,
+            r#","CONTAINER_ID_FULL":"#,
+            r#","CONTAINER_PARTIAL_MESSAGE":"#,
+            r#","PRIORITY":"#,
         ]
         .map(Finder::new)
     });
@@ -71,8 +78,23 @@ pub fn get_value(line: &[u8], member: Member) -> &[u8] {
 }
 
 /// Whether journald has cut a long line after the entry `line`.
-pub fn is_partial(line: &[u8]) -> bool {
+fn is_cut(line: &[u8]) -> bool {
     get_value(line, Member::LineBreak) == br#""line-max""#
+}
+
+/// Whether journald or a container's runtime has cut a long line after the entry `line`.
+pub fn is_partial(line: &[u8]) -> bool {
+    is_cut(line) || get_value(line, Member::ContainerPartial) == br#""true""#
+}
+
+/// How many blanks journald has stripped from the end of a piece, of which `length` bytes are left. It cuts at `LineMax`,
+/// which is set in KiB. The first piece of a line may also have lost a priority such as `<3>`.
+fn count_stripped_blanks(length: usize, is_first: bool) -> usize {
+    const MAX_BLANK_COUNT: usize = 128;
+    match length.next_multiple_of(1024) - length {
+        count if is_first && count == "<3>".len() || count > MAX_BLANK_COUNT => 0,
+        count => count,
+    }
 }
 
 /// The bytes of `value`, if it is an array of numbers.
@@ -136,7 +158,13 @@ fn join_entries<'a>(text: &'a [u8], arena: &'a Bump) -> (&'a [u8], &'a [u8]) {
         None => write_decoded_arrays(&mut object, first, arena),
         Some(range) => {
             for line in text.split(|&byte| byte == b'\n') {
-                message.extend_from_slice(trim_line(get_message(line, arena).decode(arena)));
+                let piece = get_message(line, arena).decode(arena);
+                let is_first = matches!(message.last(), None | Some(b'\n'));
+                message.extend_from_slice(trim_line(piece));
+                if is_cut(line) {
+                    let blank_count = count_stripped_blanks(piece.len(), is_first);
+                    message.extend(std::iter::repeat_n(b' ', blank_count));
+                }
                 message.extend((!is_partial(line)).then_some(b'\n'));
             }
             let message = trim_line(strip_color(&message, arena));
@@ -158,7 +186,8 @@ fn join_entries<'a>(text: &'a [u8], arena: &'a Bump) -> (&'a [u8], &'a [u8]) {
 /// Adds the fields of `text`, whose lines are the entries of one event.
 #[inline(never)]
 pub fn add_entries<'a>(record: &mut Record<'a>, format: &'a Format, text: &'a [u8]) {
-    let (object, rest) = match memchr::memchr(b'\n', text).is_some() || may_have_byte_array(text) {
+    let has_several_lines = memchr::memchr(b'\n', text).is_some();
+    let (object, rest) = match has_several_lines || may_have_byte_array(text) {
         true => join_entries(text, record.arena),
         false => (text, &[][..]),
     };
@@ -171,21 +200,35 @@ pub fn add_entries<'a>(record: &mut Record<'a>, format: &'a Format, text: &'a [u
     let time_indexes = time_names.map(find_index);
     (time_indexes.into_iter().flatten()).any(|index| record.take_protocol_time(index));
     let message = record.canonical.message.unwrap_or_default();
+    let entry_count = record.fields.len();
     add_message_fields(record);
+    // Only journald writes the fields whose names start with an underscore.
+    let (entry_fields, message_fields) = record.fields.split_at_mut(entry_count);
+    for field in message_fields {
+        if field.name == b"_SYSTEMD_UNIT"
+            || field.name.starts_with(b"_") && entry_fields.iter().any(|own| own.name == field.name)
+        {
+            (field.name, field.name_id) = (b"", 0);
+        }
+    }
     record.extend_message(rest);
     add_output_level(record, format, message);
+    if let Some(text) = record.canonical.message.filter(|_| has_several_lines) {
+        trace_extent::review_level(record, format, text);
+    }
     record.add_alias("unit", "_SYSTEMD_UNIT");
 }
 
-/// Every line of a service's output has the priority 6 unless it asks for another, so the level that `message` would have in a
-/// file outranks that.
+/// Every line of a service's output has the priority 6 unless it asks for another, and every line of a container's has that of
+/// its stream. So the level that `message` would have in a file outranks that.
 fn add_output_level<'a>(record: &mut Record<'a>, format: &'a Format, message: &'a [u8]) {
-    let has_default_level = record
-        .get_field(Role::Level)
-        .is_some_and(|field| (field.name, field.value) == (b"PRIORITY", b"6"));
-    if has_default_level
-        && (record.find_field(b"_TRANSPORT")).is_some_and(|it| it.value == b"stdout")
-    {
+    let has_default_level = (record.get_field(Role::Level)).is_some_and(|field| {
+        field.name == b"PRIORITY"
+            && (field.value == b"6"
+                && (record.find_field(b"_TRANSPORT")).is_some_and(|it| it.value == b"stdout")
+                || record.find_field(b"CONTAINER_ID_FULL").is_some())
+    });
+    if has_default_level {
         let mut line = Record::new(record.arena, record.names);
         add_logged_fields(&mut line, format, message);
         let level = line.canonical.level;

@@ -135,3 +135,6 @@ pub const TENS_SCALE: &Scale = &[
 
 /// The verbosity of logr and klog.
 pub const VERBOSITY_SCALE: &Scale = &[(0..=0, Info), (1..=4, Debug), (5..=9, Trace)];
+
+/// What the names of the usual level fields have.
+pub const LEVEL_NAME_STEMS: [&str; 3] = ["level", "lvl", "severity"];

@@ -85,12 +85,45 @@ pub const FAILURE_STEMS: [&str; 10] = [
     "fall",
 ];
 
-/// What starts a further exception of a Java stack trace.
-pub const CAUSE_PREFIX: &str = "Caused by: ";
+/// Further words of a record whose logger may add a stack trace. A crash after such a record is still no part of it.
+pub const INCIDENT_STEMS: [&str; 16] = [
+    "abort",
+    "broken",
+    "caught",
+    "couldn't",
+    "can't",
+    "denied",
+    "disconnect",
+    "interrupt",
+    "invalid",
+    "not found",
+    "problem",
+    "refus",
+    "reject",
+    "timed out",
+    "unexpected",
+    "stack",
+];
+
+/// What starts a further exception of a Java stack trace. Logback's `%rEx` prints the root cause first.
+pub const CAUSE_PREFIXES: [&str; 2] = ["Caused by: ", "Wrapped by: "];
+
+/// What a line between two stack traces has if both are of one error.
+pub const CAUSE_STEMS: [&str; 5] = [
+    "caused by",
+    "wrapped by",
+    "root cause",
+    "nested",
+    "traceback",
+];
+
+/// What encloses the traceback of another process in the message of a Python exception.
+pub const TRACEBACK_QUOTE: &str = r#"""""#;
 
 /// Lines that belong to a stack trace even if no earlier line does: those of Java, Go, Rust and PHP.
-pub const TRACE_STARTS: [&str; 6] = [
-    CAUSE_PREFIX,
+pub const TRACE_STARTS: [&str; 7] = [
+    CAUSE_PREFIXES[0],
+    CAUSE_PREFIXES[1],
     "goroutine ",
     "stack backtrace:",
     NUMBERED_TRACE_START,

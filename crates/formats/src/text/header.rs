@@ -11,6 +11,7 @@ use crate::tables::{ends_with_any, equals_any};
 use crate::text::inner_time::{find_inner_time, is_mentioned_column};
 use crate::text::syslog::{self, SyslogHeader};
 use crate::text::tokens::{Column, IdColumn, LevelColumn, skip_separators};
+use crate::text::wrapper_header;
 use crate::time::suffix::SuffixRules;
 use crate::time::timestamp::{Date, Timestamp, Zone};
 use serde::{Deserialize, Serialize};
@@ -21,7 +22,7 @@ const MAX_HEADER_BYTES: usize = 1024;
 /// How many columns are searched for the timestamp, and how many after it for the rest.
 const MAX_COLUMN_COUNT: usize = 10;
 /// The most bytes between the first word of a timestamp and its first colon.
-const MAX_DATE_BYTES: usize = 18;
+pub(super) const MAX_DATE_BYTES: usize = 18;
 /// After an unknown name, a longer number is more likely that of an order or a user than of a thread.
 const MAX_THREAD_DIGITS: usize = 4;
 
@@ -41,7 +42,7 @@ pub struct HeaderRules {
 
 #[derive(Default)]
 pub struct Header<'a> {
-    rules: HeaderRules,
+    pub(super) rules: HeaderRules,
     /// Punctuation ends the header, so all that follows is free text.
     pub is_closed: bool,
     /// The timestamp ends the line, so the message precedes it.
@@ -52,7 +53,7 @@ pub struct Header<'a> {
     /// The level and its name, which is empty if that is not a word of the line.
     pub level: Option<(Level, &'a [u8])>,
     /// What [`Column::find_qualified_level`] found before any word.
-    qualified_level: Option<(Level, &'a [u8])>,
+    pub(super) qualified_level: Option<(Level, &'a [u8])>,
     /// The level is marked as one, and no word precedes it.
     pub is_level_leading: bool,
     /// The severity in a syslog line's `<PRI>`.
@@ -85,17 +86,7 @@ impl<'a> Header<'a> {
         if header.parse_letter_header(line).is_some() {
             return header;
         }
-        let (start, is_rfc5424) = header.parse_priority_and_time(line);
-        if let Some((timestamp, range)) = header.time.as_ref().filter(|_| !header.is_time_trailing)
-        {
-            header.message_start = range.end;
-            if is_rfc5424 {
-                header.syslog = SyslogHeader::parse_rfc5424(line, range.end);
-            } else if range.start == start {
-                header.syslog =
-                    SyslogHeader::parse(line, timestamp, range.clone(), rules.has_syslog_tags);
-            }
-        }
+        header.parse_time_and_syslog(line);
         if let Some(syslog) = &header.syslog {
             (header.message_start, header.service) = (syslog.end, Some(syslog.tag));
             header.priority_level = header.priority_level.or(syslog.level);
@@ -105,7 +96,34 @@ impl<'a> Header<'a> {
         if header.message_start > 0 {
             header.message_start = skip_punctuation(line, header.message_start);
         }
+        if matches!(header.level, Some((Level::Info, _))) && header.is_level_leading {
+            wrapper_header::take_inner_header(&mut header, line);
+        }
         header
+    }
+
+    /// A header with only the `time` and `syslog` that [`Header::parse`] finds.
+    pub fn parse_syslog(line: &'a [u8], rules: HeaderRules) -> Header<'a> {
+        let mut header = Header {
+            rules,
+            ..Header::default()
+        };
+        header.parse_time_and_syslog(&line[..line.len().min(MAX_HEADER_BYTES)]);
+        header
+    }
+
+    #[inline(always)]
+    fn parse_time_and_syslog(&mut self, line: &'a [u8]) {
+        let (start, is_rfc5424) = self.parse_priority_and_time(line);
+        if let Some((timestamp, range)) = self.time.as_ref().filter(|_| !self.is_time_trailing) {
+            self.message_start = range.end;
+            if is_rfc5424 {
+                self.syslog = SyslogHeader::parse_rfc5424(line, range.end);
+            } else if range.start == start {
+                let has_tags = self.rules.has_syslog_tags;
+                self.syslog = SyslogHeader::parse(line, timestamp, range.clone(), has_tags);
+            }
+        }
     }
 
     /// The `time` that [`Header::parse`] finds.
@@ -126,6 +144,13 @@ impl<'a> Header<'a> {
             header.parse_priority_and_time(line);
         }
         header.time
+    }
+
+    /// Where the name of the leading level is in `line`, which has this header.
+    pub fn find_level_range(&self, line: &[u8]) -> Option<Range<usize>> {
+        let (_, name) = self.level.filter(|_| self.is_level_leading)?;
+        let start = name.as_ptr().addr().checked_sub(line.as_ptr().addr())?;
+        Some(start..start + name.len()).filter(|range| range.end <= line.len())
     }
 
     /// Whether `line`, which has this header, names only a class and a method after its timestamp. The next line then

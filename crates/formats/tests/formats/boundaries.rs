@@ -107,7 +107,7 @@ fn a_stack_trace_draws_no_other_output_into_a_record() {
         ),
         (
             "2024-03-05T10:00:00Z WARN slow\nGET /a 200 request_id=k7Qm2x\nTypeError: a\n    at run (/a.js:1:2)",
-            &[1, 3],
+            &[1, 1, 2],
         ),
     ] {
         assert_eq!(
@@ -216,7 +216,7 @@ fn a_later_stack_trace_draws_no_text_into_an_undated_warning() {
     for (log, expected) in [
         (
             format!("warn: slow\nGET /cart 200 2\nTypeError: a{frame}"),
-            &[1, 3][..],
+            &[1, 1, 2][..],
         ),
         (
             format!("warn: slow\nrefresh failed Error: a{frame}"),
@@ -224,11 +224,11 @@ fn a_later_stack_trace_draws_no_text_into_an_undated_warning() {
         ),
         (
             format!("WARNING:root:cold\nimported 1\n{traceback}"),
-            &[1, 4],
+            &[1, 1, 3],
         ),
         (
             format!("Error: a\nimported 1\nTypeError: b{frame}"),
-            &[1, 3],
+            &[1, 1, 2],
         ),
         (format!("error: failed\nError: a\nsecond line{frame}"), &[4]),
         (format!("TypeError: a\nsecond line{frame}"), &[3]),

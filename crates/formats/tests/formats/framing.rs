@@ -434,15 +434,15 @@ fn a_stack_trace_that_repeats_the_header_is_one_event() {
         .iter()
         .flat_map(|header| stack_traces.map(|trace| (header, trace)))
     {
-        // In syslog, a Java exception also continues the process's previous line.
-        if header.starts_with("Mar") && stack_trace.starts_with("java") {
-            continue;
-        }
         let format_header = |index: usize| header.replace('#', &index.to_string());
         let record = repeat_header(stack_trace, format_header);
         let next = repeat_header("1. step (of 3)", format_header);
         let other = repeat_header("started", format_header);
         check_events(&[&other, &record, &record, &other, &next]);
+        // In syslog inside a container, a Java exception also continues the process's previous line.
+        if header.starts_with("Mar") && stack_trace.starts_with("java") {
+            continue;
+        }
         let output = format!("{other}\n{record}\n{record}\n{other}\n");
         for log in [wrap_in_docker(&output), wrap_in_cri(&output)] {
             assert_eq!(read(&log).len(), 4, "{log}");

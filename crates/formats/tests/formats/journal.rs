@@ -11,7 +11,7 @@ const PYTHON: &str = "Traceback (most recent call last):\n  File \"app.py\", lin
 const GO: &str = "panic: no order\ngoroutine 1 [running]:\nmain.run()\n\t/app/main.go:7 +0x1d";
 const RECORD: &str = "{\"level\":\"error\",\"msg\":\"failed\",\"trace_id\":\"TRACE_ID\"}\nError: reset\n    at read (/app/net.js:9:3)";
 
-fn format_entry(time: u64, members: &str) -> String {
+pub fn format_entry(time: u64, members: &str) -> String {
     format!(
         r#"{{"__CURSOR":"s=1;i={time:x}","__REALTIME_TIMESTAMP":"{time}","__MONOTONIC_TIMESTAMP":"1",{members}}}"#
     ) + "\n"

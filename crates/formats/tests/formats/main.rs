@@ -5,6 +5,7 @@ mod boundaries;
 mod config;
 mod contexts;
 mod crashes;
+mod envelopes;
 mod framing;
 mod headers;
 mod id_profiles;

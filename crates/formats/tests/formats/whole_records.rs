@@ -142,7 +142,13 @@ fn the_lines_of_other_threads_do_not_split_a_stack_trace() {
         ("1e 2m 3e 3f", "0 1 23"),
         ("1e 1m 1f", "0 12"),
     ] {
-        for format_line in layouts {
+        for (layout_index, format_line) in layouts.into_iter().enumerate() {
+            // Behind syslog, as in a plain file, a line between an exception and its first frame is of its message.
+            let expected = if (lines, layout_index) == ("1e 1m 1f", 1) {
+                "012"
+            } else {
+                expected
+            };
             let log = String::from_iter(lines.split(' ').enumerate().map(|(number, line)| {
                 let text = match &line[1..] {
                     "e" => format!("java.lang.IllegalStateException: @{number}"),
@@ -313,7 +319,7 @@ fn a_logged_body_stays_between_an_error_and_its_stack_trace() {
         (format!("ERROR answered 500\n{body}\n{node}"), &[4]),
         (format!("INFO the response was: \n{body}\n{body}"), &[2, 1]),
         (format!("ERROR upstream closed\n{body}\n{body}"), &[1, 1, 1]),
-        (format!("ERROR failed:\n{record}\n{java}"), &[1, 3]),
+        (format!("ERROR failed:\n{record}\n{java}"), &[1, 1, 2]),
     ] {
         let output = format!("2024-03-05 10:00:01,100 {output}\n");
         assert_eq!(count_lines(&output), expected, "{output}");

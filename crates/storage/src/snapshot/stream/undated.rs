@@ -40,7 +40,13 @@ impl EventDater {
         let (buffer, buffer_offset) = (pending.bytes, pending.offset);
         let history = self.content.generation.write_history.clone();
         let pauses = history
-            .list_pauses(buffer_offset..buffer_offset + buffer.len() as u64)
+            .list_pauses(
+                buffer_offset..buffer_offset + buffer.len() as u64,
+                |offset| {
+                    let (earlier, later) = buffer.split_at((offset - buffer_offset) as usize);
+                    insitu_formats::starts_stack_trace(earlier, later)
+                },
+            )
             .map(|offset| (offset - buffer_offset) as usize)
             .filter(|&index| starts_undated_event(buffer, index));
         let (state, mut start, mut unread_offset) = (parser.get_state(), 0, None);

@@ -1,0 +1,137 @@
+//! Where one stack trace ends and another starts. The rule is the same in a plain file and inside every envelope.
+//! journal/design/stack-trace-extent.md has the reasons.
+
+use crate::fields::rank::{Origin, Rank, priority};
+use crate::fields::record::Record;
+use crate::framing::stack_trace::{
+    has_exception_name, has_stem, is_any_frame, is_class_line, is_frame, is_numbered_frame,
+    mentions_failure,
+};
+use crate::framing::wrapped;
+use crate::scan::is_blank;
+use crate::tables::equals_any;
+use crate::tables::records::{
+    CAUSE_STEMS, GROUP_TRACEBACK, INCIDENT_STEMS, TRACEBACK, TRACEBACK_FRAME, TRACEBACK_QUOTE,
+};
+use crate::{Format, Level, Reading, Role};
+
+/// How far the lines of an event have come in its last stack trace.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum TracePhase {
+    /// The event has none.
+    Absent,
+    /// An exception or a cause has started, and its frames are still to come.
+    BeforeFrames,
+    /// The frames of Java, Node, .NET or PHP end a stack trace.
+    AfterFrames,
+    InTraceback,
+    /// The exception ends a Python traceback.
+    AfterTraceback,
+    /// The last line says that another traceback of the same error follows.
+    BeforeTraceback,
+}
+
+pub fn is_traceback_start(line: &[u8]) -> bool {
+    equals_any(line, &[TRACEBACK, GROUP_TRACEBACK])
+}
+
+/// Whether a stack trace can start with `line`.
+pub fn may_start_trace(line: &[u8]) -> bool {
+    is_traceback_start(line) || has_exception_name(line) || is_class_line(line)
+}
+
+/// Whether the lines `later` start with an exception or a traceback, and the last of the lines `earlier` is inside no
+/// stack trace, as the one before Python's exception is.
+pub fn starts_stack_trace(earlier: &[u8], later: &[u8]) -> bool {
+    let mut lines = later
+        .split(|&byte| byte == b'\n')
+        .map(<[u8]>::trim_ascii_end);
+    let previous = earlier
+        .trim_ascii_end()
+        .rsplit(|&byte| byte == b'\n')
+        .next();
+    (lines.find(|line| !line.is_empty()))
+        .is_some_and(|line| line == TRACEBACK.as_bytes() || has_exception_name(line))
+        && previous.is_some_and(|line| !matches!(line, [b' ' | b'\t', ..] | [.., b':']))
+}
+
+/// Whether the record `line` says that something went wrong or that more follows, so that a stack trace can be its own.
+pub fn announces_trace(line: &[u8]) -> bool {
+    line.trim_ascii_end().ends_with(b":")
+        || mentions_failure(line)
+        || has_stem(line, &INCIDENT_STEMS)
+}
+
+impl TracePhase {
+    /// The phase after the event's next `line`.
+    #[inline]
+    pub fn advance(self, line: &[u8]) -> TracePhase {
+        use TracePhase::*;
+        let line = line.trim_ascii_end();
+        match (self, line) {
+            (_, []) => self,
+            (_, [.., b')', b':']) if line.ends_with(TRACEBACK.as_bytes()) => InTraceback,
+            (InTraceback, [first, ..]) if is_blank(*first) => self,
+            _ if line.starts_with(TRACEBACK_FRAME.as_bytes()) => InTraceback,
+            _ if is_frame(line) || is_numbered_frame(line) => AfterFrames,
+            (_, [first, ..]) if is_blank(*first) => self,
+            (InTraceback | AfterTraceback | BeforeTraceback, _) => {
+                let announces_traceback = line.ends_with(b":")
+                    || line == TRACEBACK_QUOTE.as_bytes()
+                    || has_stem(line, &CAUSE_STEMS);
+                match announces_traceback {
+                    true => BeforeTraceback,
+                    false => AfterTraceback,
+                }
+            }
+            (AfterFrames, _) if has_stem(line, &CAUSE_STEMS) => BeforeFrames,
+            _ if has_exception_name(line) => BeforeFrames,
+            _ => self,
+        }
+    }
+
+    /// Whether `line` starts another stack trace after the whole one of this phase.
+    pub fn is_ended_by(self, line: &[u8]) -> bool {
+        match self {
+            TracePhase::AfterFrames => may_start_trace(line),
+            TracePhase::InTraceback | TracePhase::AfterTraceback => is_traceback_start(line),
+            _ => false,
+        }
+    }
+}
+
+/// Reviews the level of `record`, whose `text` has several lines. With a stack trace, an event without a level is an error.
+/// After a record below `warn` that announces none, the stack trace may be an error that no logger has written.
+#[inline(never)]
+pub fn review_level(record: &mut Record<'_>, format: &Format, text: &[u8]) {
+    if record.canonical.level >= Some(Level::Warn) {
+        return;
+    }
+    let (file, arena) = (&format.context.layout, record.arena);
+    let mut lines = (text.split(|&byte| byte == b'\n'))
+        .map(|line| wrapped::find_output(line, file, arena).unwrap_or(line))
+        .peekable();
+    let head = lines.peek().copied().unwrap_or_default();
+    let Some(exception) = lines.find(|line| may_start_trace(line)) else {
+        return;
+    };
+    // The stacks of Go have functions that look like classes, and other frames.
+    let first_frame = lines.find(|line| is_any_frame(line));
+    if !(is_traceback_start(exception)
+        || first_frame.is_some_and(|line| is_frame(line) || is_numbered_frame(line)))
+    {
+        return;
+    }
+    let message = memchr::memmem::find(exception, b": ").map(|colon| &exception[colon + 2..]);
+    if !record.has(Role::Level)
+        || record.get_rank(Role::Level) == Rank::new(Origin::Message, priority::CARRIER)
+    {
+        let rank = Rank::new(Origin::Message, priority::HEADER);
+        record.add_level(b"", Level::Error, rank);
+    } else if format.event_start.is_none() && !announces_trace(head) {
+        record.depends_on_digits = true;
+        if message.is_none_or(|message| memchr::memmem::find(head, message).is_none()) {
+            record.mark_undecided(Reading::Level(Some(Level::Error)), Some("event_start"));
+        }
+    }
+}

@@ -1,0 +1,425 @@
+//! A program's output has the same events in a plain file and inside every envelope.
+
+use crate::invariants::{OwnedEvent, read_in_chunks};
+use crate::journal::format_entry;
+use crate::support::{
+    MODIFIED, count_lines, get_field, list_values, make_format, parse_time, read,
+};
+use jiff::Timestamp;
+use rand::prelude::*;
+use serde_json::json;
+
+/// The first line of a record, with `TIME`, `LEVEL`, `TEXT` and `ID` to replace.
+const LAYOUTS: [&str; 7] = [
+    "TIME LEVEL [main] com.shop.Cart - TEXT trace_id=ID",
+    "TIME LEVEL 4711 --- [shop] [nio-8080-exec-1] [ID-00f067aa0ba902b7] com.shop.Cart   : TEXT",
+    "[TIME] shop.LEVEL: TEXT {\"trace_id\":\"ID\"} []",
+    "TIME | LEVEL    | shop.cart:pay:7 - TEXT trace_id=ID",
+    "LEVEL:shop.cart:TEXT trace_id=ID",
+    "time=\"TIME\" level=LEVEL msg=\"TEXT\" trace_id=ID",
+    r#"{"time":"TIME","level":"LEVEL","msg":"TEXT order=7","trace_id":"ID"}"#,
+];
+
+/// Lines after which a stack trace is an event of its own.
+const REQUESTS: [&str; 4] = [
+    r#"192.0.2.7 - - [05/Mar/2024:CLOCK +0000] "GET /error HTTP/1.1" 200 5 "-" "curl/8""#,
+    "[pid: 7|app: 0|req: 1/1] 192.0.2.7 () {32 vars in 367 bytes} [Tue Mar  5 CLOCK 2024] GET /health => generated 2 bytes in 0 msecs (HTTP/1.1 200) 0 headers in 19 bytes (1 switches on core 0)",
+    "GET /health 200 1.3 ms - 2",
+    r#"{"level":"info","msg":"served"}"#,
+];
+
+/// The stack traces of each runtime.
+const STACK_TRACES: [&[&str]; 4] = [
+    &[
+        "java.lang.IllegalStateException: closed\n\tat a.B.c(B.java:7)\nCaused by: java.io.IOException: reset\n\t... 3 more",
+        "a.SqlException: could not execute [ERROR: duplicate key\n  Detail: Key (id)=(5) exists.]\n\tat a.B.c(B.java:7) ~[classes/:?]",
+        "a.SqlException: link failure\nThe last packet was sent 0 ms ago.\n\tat a.B.c(B.java:7)\n\tSuppressed: java.io.IOException: close\n\t\tat a.B.d(B.java:9) ~[a.jar:1]\nCaused by: a.Fault\n\t... 1 common frames omitted",
+        "java.net.ConnectException: refused\n\tat a.B.c(Native Method)\nWrapped by: a.PaymentException: down\n\tat a.B.d(B.java:9)",
+        "com.shop.OutOfStock: none left\n\tat a.B.c(B.java:7)",
+    ],
+    &[
+        "Traceback (most recent call last):\n  File \"a.py\", line 6, in pay\n    return prices[sku]\nKeyError: 'sku'",
+        "Traceback (most recent call last):\n  File \"a.py\", line 6, in pay\nsocket.timeout: timed out\n\nDuring handling of the above exception, another exception occurred:\n\nTraceback (most recent call last):\n  File \"a.py\", line 9, in run\nDeclined: no answer",
+    ],
+    &[
+        "TypeError: cart is undefined\n    at pay (/app/a.js:29:7)\n    at async run (/app/a.js:3:1)",
+        "Error: write EPIPE\n    at run (/app/a.js:1:2) {\n  code: 'EPIPE'\n}",
+    ],
+    &[
+        "System.IO.IOException: closed\n ---> System.TimeoutException: late\n   at Shop.Net.Read()\n   --- End of inner exception stack trace ---\n   at Shop.Cart.Save(Int32 id) in /src/Cart.cs:line 7",
+    ],
+];
+
+/// Wraps the line that the process with a number has written at a time. All but the first two name the process.
+const ENVELOPES: [fn(Timestamp, usize, &str) -> String; 9] = [
+    |time, _, line| format!("[{}] [info] {line}\n", time.strftime("%F %T")),
+    |time, _, line| format!("{} {line}\n", time.strftime("%F %T%.9f")),
+    |time, process, line| format!("{time:.9} {} F {line}\n", ["stdout", "stderr"][process]),
+    |time, process, line| {
+        let (log, stream) = (format!("{line}\n"), ["stdout", "stderr"][process]);
+        format!(
+            "{}\n",
+            json!({"log": log, "stream": stream, "time": format!("{time:.9}")})
+        )
+    },
+    |time, process, line| {
+        let (time, line) = (time.strftime("%FT%T%.6f+00:00"), line.replace('\t', "#011"));
+        format!("{time} web-1 shop[7{process}]: {line}\n")
+    },
+    |time, process, line| {
+        let (time, line) = (time.strftime("%b %e %T"), line.replace('\t', "#011"));
+        format!("{time} web-1 shop[7{process}]: {line}\n")
+    },
+    |time, process, line| format!("<30>1 {time:.6} web-1 shop 7{process} - - {line}\n"),
+    |time, process, line| {
+        let members = format!(
+            r#""_TRANSPORT":"stdout","PRIORITY":"6","_STREAM_ID":"1","_PID":"7{process}","MESSAGE":{}"#,
+            json!(line)
+        );
+        format_entry(time.as_microsecond() as u64, &members)
+    },
+    |time, process, line| format_container_entry(time, [6, 3][process], "", line),
+];
+
+fn format_container_entry(time: Timestamp, priority: u8, more_members: &str, line: &str) -> String {
+    let members = format!(
+        r#""_TRANSPORT":"journal","PRIORITY":"{priority}","_PID":"9","CONTAINER_ID_FULL":"4c"{more_members},"MESSAGE":{}"#,
+        json!(line)
+    );
+    format_entry(time.as_microsecond() as u64, &members)
+}
+
+fn get_time(micros: usize) -> Timestamp {
+    Timestamp::from_microsecond(parse_time("2024-03-05T10:00:00Z") + micros as i64).unwrap()
+}
+
+/// The number of lines that are not blank, the level if it is a warning or an error, and the trace ID.
+type Summary = (usize, Option<String>, Option<String>);
+
+fn summarize_event(event: &OwnedEvent) -> Summary {
+    let level =
+        Some(get_field(event, "level")).filter(|level| ["warn", "error"].contains(&&**level));
+    (
+        event.raw.split(|&byte| byte == b'\n').count(),
+        level,
+        event.trace_id.clone(),
+    )
+}
+
+/// The text of each event of one program, with its summary. The event at an index is written 300 ms after the previous one.
+fn generate_output(random: &mut StdRng) -> Vec<(String, Summary)> {
+    let (layout, stack_traces) = (
+        LAYOUTS.choose(random).unwrap(),
+        STACK_TRACES.choose(random).unwrap(),
+    );
+    let mut events: Vec<(String, Summary)> = Vec::new();
+    let mut may_print_trace = false;
+    for index in 0..12 {
+        let (id, stack_trace) = (
+            format!("{:032x}", random.random::<u128>()),
+            stack_traces.choose(random).unwrap(),
+        );
+        let time = get_time(index * 300_000).strftime("%F %T%.3f").to_string();
+        let format_record = |level: &str, text: &str| {
+            let record = layout.replace("LEVEL", level).replace("TIME", &time);
+            record.replace("TEXT", text).replace("ID", &id)
+        };
+        let (text, level, id) = match random.random_range(0..6) {
+            _ if index == 0 => (format_record("INFO", "started"), None, Some(id)),
+            0..3 if may_print_trace => (stack_trace.to_string(), Some("error"), None),
+            0 | 3 => (
+                format!("{}\n{stack_trace}", format_record("ERROR", "not paid")),
+                Some("error"),
+                Some(id),
+            ),
+            1 => (
+                format!("{}\n{stack_trace}", format_record("WARN", "slow")),
+                Some("warn"),
+                Some(id),
+            ),
+            4 => (
+                REQUESTS
+                    .choose(random)
+                    .unwrap()
+                    .replace("CLOCK", &time[11..19]),
+                None,
+                None,
+            ),
+            _ => (format_record("INFO", "paid"), None, Some(id)),
+        };
+        may_print_trace = text.contains('\n') || id.is_none();
+        let summary = (text.lines().count(), level.map(str::to_owned), id);
+        events.push((text, summary));
+    }
+    events
+}
+
+/// The times and the wrapped lines of the `output` of `process`.
+fn wrap_output(
+    output: &[(String, Summary)],
+    envelope_index: usize,
+    process: usize,
+) -> Vec<(usize, String)> {
+    let lines = output.iter().enumerate().flat_map(|(index, (text, _))| {
+        (text.lines().enumerate())
+            .map(move |(number, line)| (index * 300_000 + 20 * number + process, line))
+    });
+    Vec::from_iter(lines.map(|(micros, line)| {
+        (
+            micros,
+            ENVELOPES[envelope_index](get_time(micros), process, line),
+        )
+    }))
+}
+
+#[test]
+fn every_layout_has_the_same_events_inside_every_envelope() {
+    for seed in 0..150 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let outputs = [generate_output(random), generate_output(random)];
+        let list_expected = |count: usize| {
+            let events =
+                (0..12).flat_map(|index| outputs[..count].iter().map(move |it| &it[index]));
+            Vec::from_iter(events.map(|(_, summary)| summary.clone()))
+        };
+        let plain = String::from_iter(outputs[0].iter().map(|(text, _)| format!("{text}\n")));
+        let mut logs = vec![(plain, list_expected(1))];
+        for index in 0..ENVELOPES.len() {
+            // Without a timestamp of its own in the output, nothing shows that a bare time is a wrapper's.
+            if index == 1 && !outputs[0][0].0.starts_with("2024") {
+                continue;
+            }
+            let process_count = if index < 2 { 1 } else { 1 + seed as usize % 2 };
+            let mut lines = Vec::from_iter(
+                (0..process_count).flat_map(|it| wrap_output(&outputs[it], index, it)),
+            );
+            lines.sort();
+            let mut expected = list_expected(process_count);
+            // A container's runtime gives the priority `error` to each line of stderr.
+            for (summary, (text, _)) in expected.iter_mut().skip(1).step_by(2).zip(&outputs[1]) {
+                if index == 8 && process_count == 2 && text.contains("GET /") {
+                    summary.1 = Some("error".into());
+                }
+            }
+            logs.push((
+                String::from_iter(lines.into_iter().map(|(_, line)| line)),
+                expected,
+            ));
+        }
+        for (log, expected) in logs {
+            let events = read(&log);
+            for (event, expected) in events.iter().zip(&expected) {
+                assert_eq!(
+                    summarize_event(event),
+                    *expected,
+                    "seed {seed}:\n{}",
+                    String::from_utf8_lossy(&event.raw)
+                );
+                // Among another logger's records, a time after other text has two readings.
+                let is_decided = event.doubts.is_empty() && !event.has_sequence_doubt;
+                assert!(
+                    is_decided || event.raw.starts_with(b"[pid:"),
+                    "seed {seed}: {}",
+                    event.message
+                );
+            }
+            assert_eq!(events.len(), expected.len(), "{log}");
+            let (format, bytes) = (make_format().for_file(log.as_bytes()), log.as_bytes());
+            let grown = read_in_chunks(&format, parse_time(MODIFIED), bytes, 0..bytes.len(), 41);
+            assert!(grown == events, "a growing log has other events:\n{log}");
+        }
+    }
+}
+
+/// The line count of each event of `output`, which must be the same in a plain file and in a container.
+fn count_output_lines(output: &str) -> Vec<usize> {
+    let wrapped = String::from_iter(
+        output
+            .lines()
+            .map(|line| ENVELOPES[2](get_time(0), 0, line)),
+    );
+    assert_eq!(count_lines(&wrapped), count_lines(output), "{output}");
+    count_lines(output)
+}
+
+#[test]
+fn the_stack_traces_of_one_error_stay_together() {
+    let head = "2024-03-05 10:00:00,000 ERROR not paid";
+    let [java, python] = [0, 1].map(|index| STACK_TRACES[index][0]);
+    for rest in [
+        format!("{java}\n\n{java}"),
+        format!("{java}\nCaused by: a.RemoteException: the peer said\n{java}"),
+        format!("{python}\n\n{python}"),
+        format!(
+            "{python}\n\nThe above exception was the direct cause of the following exception:\n\n{python}"
+        ),
+        "main.handleError\n\t/app/main.go:7\nmain.NewError\n\t/app/main.go:9".into(),
+    ] {
+        assert_eq!(
+            count_output_lines(&format!("{head}\n{rest}")).len(),
+            1,
+            "{rest}"
+        );
+    }
+    for rest in [
+        format!("{java}\nCaused by:\n{java}"),
+        format!("{java}\nNestedThrowablesStackTrace:\n{java}"),
+        format!("{python}\nOriginal {python}"),
+        format!(
+            "pool.RemoteTraceback: \n\"\"\"\n{python}\n\"\"\"\n\nThe above exception was the direct cause:\n\n{python}"
+        ),
+    ] {
+        assert_eq!(count_lines(&format!("{head}\n{rest}")).len(), 1, "{rest}");
+    }
+}
+
+#[test]
+fn exceptions_without_frames_are_separate_events() {
+    for line in [
+        "java.lang.NullPointerException\n",
+        "TypeError: a is undefined\n",
+    ] {
+        assert_eq!(count_output_lines(&line.repeat(3)), [1, 1, 1]);
+    }
+}
+
+#[test]
+fn a_stack_trace_after_a_record_that_announces_none_may_be_an_error() {
+    for (head, level, is_undecided) in [
+        (
+            "2024-03-05 10:00:00 INFO Server startup in 2578 ms",
+            "info",
+            true,
+        ),
+        (
+            "2024-03-05 10:00:00 INFO Error parsing the request",
+            "info",
+            false,
+        ),
+        (
+            "2024-03-05 10:00:00 DEBUG Connection with a disconnected",
+            "debug",
+            false,
+        ),
+        ("2024-03-05 10:00:00 INFO the cart is closed", "info", false),
+        ("2024-03-05 10:00:00 paying", "error", false),
+    ] {
+        let output = format!("{head}\n{}", STACK_TRACES[0][0]);
+        let wrap = |index: usize| {
+            String::from_iter(
+                output
+                    .lines()
+                    .map(|line| ENVELOPES[index](get_time(0), 0, line)),
+            )
+        };
+        for log in [2, 3, 4, 7].map(wrap).into_iter().chain([output.clone()]) {
+            let events = read(&log);
+            assert_eq!(
+                (events.len(), &*get_field(&events[0], "level")),
+                (1, level),
+                "{log}"
+            );
+            assert_eq!(events[0].has_sequence_doubt, is_undecided, "{log}");
+        }
+    }
+}
+
+#[test]
+fn the_records_of_one_syslog_tag_stay_separate() {
+    for messages in [
+        [
+            "sudo: pam_unix(sudo:session): session closed",
+            "sudo:     root : TTY=pts/0 ; COMMAND=/bin/ls",
+        ],
+        ["kernel: Call Trace:", "kernel:  dump_stack+0x41/0x60"],
+        ["shop[7]: java.io.IOException: closed", "shop[7]: listening"],
+        ["shop[7]: ERROR not paid", "shop[7]: listening"],
+        [
+            "shop[7]: ERROR not paid",
+            "shop[8]: java.io.IOException: closed",
+        ],
+    ] {
+        let log = String::from_iter(messages.map(|text| format!("Mar  5 10:00:00 web-1 {text}\n")));
+        assert_eq!(count_lines(&log), [1, 1], "{log}");
+    }
+}
+
+#[test]
+fn a_burst_of_the_other_stream_does_not_split_a_stack_trace() {
+    let lines = Vec::from_iter(
+        ["ERROR not paid"]
+            .into_iter()
+            .chain(STACK_TRACES[0][0].lines()),
+    );
+    for (envelope, index) in
+        (2..ENVELOPES.len()).flat_map(|it| (2..lines.len()).map(move |index| (it, index)))
+    {
+        let wrap = |process, lines: &[&str]| {
+            String::from_iter(
+                lines
+                    .iter()
+                    .map(|line| ENVELOPES[envelope](get_time(0), process, line)),
+            )
+        };
+        let log =
+            wrap(0, &lines[..index]) + &wrap(1, &["INFO polled"; 300]) + &wrap(0, &lines[index..]);
+        let counts = count_lines(&log);
+        assert_eq!(
+            (counts[0], counts.len()),
+            (lines.len(), 301),
+            "{envelope} {index}"
+        );
+    }
+}
+
+#[test]
+fn the_pieces_of_a_long_line_give_the_whole_line() {
+    let line = format!(
+        "{} ERROR rows: {} parcel1  2024-03-04 08:00:00 INFO parcel2",
+        get_time(0),
+        "x".repeat(981)
+    );
+    let (first, second) = line.split_at(line.find("2024-03-04").unwrap());
+    let first = format!("{first:<1024}");
+    let cut_entry = ENVELOPES[7](get_time(0), 0, first.trim_end())
+        .replace("}\n", ",\"_LINE_BREAK\":\"line-max\"}\n");
+    for log in [
+        ENVELOPES[2](get_time(0), 0, &first).replace(" F ", " P ")
+            + &ENVELOPES[2](get_time(20), 0, second),
+        cut_entry + &ENVELOPES[7](get_time(20), 0, second),
+        format_container_entry(
+            get_time(0),
+            6,
+            r#","CONTAINER_PARTIAL_MESSAGE":"true""#,
+            &first,
+        ) + &format_container_entry(get_time(20), 6, "", second),
+    ] {
+        let messages = list_values(&log, "message");
+        assert!(
+            matches!(&messages[..], [message] if message.ends_with(&(first[40..].to_owned() + second))),
+            "{log}"
+        );
+    }
+}
+
+#[test]
+fn the_pairs_in_the_message_of_a_record_are_fields_inside_every_envelope() {
+    for envelope in ENVELOPES {
+        let log = envelope(
+            get_time(0),
+            0,
+            r#"{"level":"error","msg":"not paid provider=acme"}"#,
+        );
+        assert_eq!(list_values(&log, "provider"), ["acme"], "{log}");
+    }
+}
+
+#[test]
+fn a_message_does_not_supply_the_unit_of_its_entry() {
+    let members = r#""_SYSTEMD_UNIT":"a.service","_PID":"7","MESSAGE":"{\"msg\":\"dropped\",\"_SYSTEMD_UNIT\":\"b.service\",\"_PID\":\"8\"}""#;
+    let event = &read(format_entry(1, members))[0];
+    assert_eq!(
+        ["unit", "_PID"].map(|name| get_field(event, name)),
+        ["a.service", "7"]
+    );
+}
