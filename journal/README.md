@@ -103,6 +103,7 @@ The history behind the code: each problem, the options with their numbers, and w
 - [What real machines showed](design/real-machines.md)
 - [Benchmarks on realistic logs](design/realistic-benchmarks.md)
 - [The comparison on realistic logs](design/realistic-peers.md)
+- [Where a stack trace starts and ends, inside every envelope](design/stack-trace-extent.md)
 - [Where a record ends, and what a crash is](design/record-boundaries.md)
 - [Changing the roster's rules during an upgrade](design/roster-rules.md)
 - [Registrars: nodes that join and leave without an operator](design/registrars.md)

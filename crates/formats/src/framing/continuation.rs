@@ -90,7 +90,7 @@ pub fn may_repeat_header(file: &FileLayout, line: &[u8]) -> bool {
 }
 
 /// Like [`is_obvious_boundary`], if no record repeats its header.
-#[inline]
+#[inline(always)]
 pub fn has_boundary_form(head: &[u8], line: &[u8]) -> bool {
     if let ([b'{', b'"' | b'\\', ..], [b'{', ..]) = (head, line) {
         return true;
@@ -669,15 +669,16 @@ impl<'a> Trial<'a> {
             return false;
         }
         let head = &state.head[..];
-        let is_record =
-            state.has_timestamp || state.level.is_some() && !stack_trace::has_exception_name(head);
+        let is_record = || {
+            state.has_timestamp || state.level.is_some() && !stack_trace::has_exception_name(head)
+        };
         match state.trace_phase {
             TracePhase::Absent if state.is_failure || state.is_in_trace => false,
             TracePhase::Absent => {
                 trace_extent::may_start_trace(line)
                     && (is_served_request(head, state.level)
                         || !trace_extent::announces_trace(head)
-                            && (head.starts_with(b"{") || !is_record && !self.has_id(head)))
+                            && (head.starts_with(b"{") || !is_record() && !self.has_id(head)))
             }
             // A program may print exceptions without their frames, and the JVM drops those of a frequent one.
             TracePhase::BeforeFrames => {
@@ -686,7 +687,7 @@ impl<'a> Trial<'a> {
                     && stack_trace::find_type_name(head) == stack_trace::find_type_name(line)
             }
             // A message that has a stack trace ends with its line break, and the logger may add its own.
-            _ if is_record && state.follows_blank_line => false,
+            _ if state.follows_blank_line && is_record() => false,
             phase => phase.is_ended_by(line),
         }
     }

@@ -7,7 +7,7 @@ use crate::framing::envelope::Envelope;
 use crate::framing::line::Line;
 use crate::scan::parse_decimal;
 use crate::structured::journal_json::{
-    Member, find_entry_time, get_message, get_value, is_partial,
+    Member, find_entry_time, get_message, get_value, is_cut, is_partial,
 };
 use bumpalo::Bump;
 
@@ -57,6 +57,10 @@ impl<'a> Entry<'a> for JournalEntry<'a> {
         'a: 'b,
     {
         let bytes = self.bytes;
-        Envelope::from_entry(get_message(bytes, arena), is_partial(bytes), self.time_text)
+        let is_partial = match self.writer_member {
+            Member::Priority => is_partial(bytes),
+            _ => is_cut(bytes),
+        };
+        Envelope::from_entry(get_message(bytes, arena), is_partial, self.time_text)
     }
 }

@@ -172,7 +172,8 @@ impl<'a> Streams<'a> {
                     false => MAX_BURST_DURATION,
                 };
                 if gap_line_count > MAX_FAILURE_GAP_LINES
-                    || !is_written_together(&trial.last, &next, max_duration)
+                    || (gap_line_count <= MAX_GAP_LINES + 1 || gap_line_count % MAX_GAP_LINES == 0)
+                        && !is_written_together(&trial.last, &next, max_duration)
                 {
                     return false;
                 }

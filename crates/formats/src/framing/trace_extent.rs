@@ -4,8 +4,8 @@
 use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::Record;
 use crate::framing::stack_trace::{
-    has_exception_name, has_stem, is_any_frame, is_class_line, is_frame, is_numbered_frame,
-    mentions_failure,
+    find_type_name, has_exception_name, has_stem, is_any_frame, is_class_line, is_frame,
+    is_numbered_frame, mentions_failure,
 };
 use crate::framing::wrapped;
 use crate::scan::is_blank;
@@ -37,7 +37,8 @@ pub fn is_traceback_start(line: &[u8]) -> bool {
 
 /// Whether a stack trace can start with `line`.
 pub fn may_start_trace(line: &[u8]) -> bool {
-    is_traceback_start(line) || has_exception_name(line) || is_class_line(line)
+    is_traceback_start(line)
+        || find_type_name(line).is_some() && (has_exception_name(line) || is_class_line(line))
 }
 
 /// Whether the lines `later` start with an exception or a traceback, and the last of the lines `earlier` is inside no

@@ -11,7 +11,7 @@ use crate::framing::entries::Entry;
 use crate::framing::envelope::Envelope;
 use crate::framing::line::{Line, trim_line};
 use crate::framing::{prefixed, stack_trace};
-use crate::scan::{find_sequence, is_blank, skip_while};
+use crate::scan::{find_any, find_sequence, is_blank, skip_while};
 use crate::structured::json_scanner::Scalar;
 use crate::tables::layouts::CONTROL_ESCAPES;
 use crate::text::header::{Header, HeaderRules};
@@ -152,14 +152,28 @@ pub fn find_output<'a>(line: &'a [u8], file: &FileLayout, arena: &'a Bump) -> Op
 #[inline]
 fn may_be_evidence(line: &[u8], file: &FileLayout) -> bool {
     let output = match (file.wrapper, line) {
-        (Some(Wrapper::Time(_)), _) | (_, [b'<', ..]) => {
-            WrappedLine::parse(line, file).map(|line| line.output)
-        }
+        (Some(Wrapper::Time(_)), _) => WrappedLine::parse(line, file).map(|line| line.output),
+        (
+            _,
+            [b'<', _, b'>', b'1', b' ', ..]
+            | [b'<', _, _, b'>', b'1', b' ', ..]
+            | [b'<', _, _, _, b'>', b'1', b' ', ..],
+        ) => skip_rfc5424_header(line).or_else(|| Some(WrappedLine::parse(line, file)?.output)),
         _ => find_sequence(line, *b": ").map(|colon| &line[colon + 2..]),
     };
     output.is_some_and(|output| {
         matches!(output, [b' ' | b'\t' | b'#', ..]) || stack_trace::has_exception_name(output)
     }) || may_repeat_header(file, line)
+}
+
+/// The message of `line`, if its header has no structured data.
+fn skip_rfc5424_header(line: &[u8]) -> Option<&[u8]> {
+    const COLUMN_COUNT: usize = 6;
+    let end = (0..COLUMN_COUNT).fold(0, |start, _| {
+        find_any(line, start.min(line.len()), [b' ']) + 1
+    });
+    let message = line.get(end..)?.strip_prefix(b"- ")?;
+    Some(trim_line(message))
 }
 
 impl<'a> Entry<'a> for WrappedLine<'a> {

@@ -78,7 +78,7 @@ pub fn get_value(line: &[u8], member: Member) -> &[u8] {
 }
 
 /// Whether journald has cut a long line after the entry `line`.
-fn is_cut(line: &[u8]) -> bool {
+pub fn is_cut(line: &[u8]) -> bool {
     get_value(line, Member::LineBreak) == br#""line-max""#
 }
 

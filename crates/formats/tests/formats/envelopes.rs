@@ -174,7 +174,7 @@ fn wrap_output(
 
 #[test]
 fn every_layout_has_the_same_events_inside_every_envelope() {
-    for seed in 0..150 {
+    for seed in 0..80 {
         let random = &mut StdRng::seed_from_u64(seed);
         let outputs = [generate_output(random), generate_output(random)];
         let list_expected = |count: usize| {

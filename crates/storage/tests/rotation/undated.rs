@@ -82,6 +82,39 @@ fn crash_output_after_a_pause_has_its_write_time_also_before_a_restart() {
     }
 }
 
+/// Bug 1942.
+#[test]
+fn stack_trace_that_is_written_after_a_record_has_its_own_time() {
+    let (record, frame) = (
+        "2024-03-05T01:00:00Z INFO started\n",
+        "  File \"a.py\", line 1\n",
+    );
+    for (earlier, later, expected) in [
+        (
+            "",
+            "a.LockException: held\n\tat a.B.c(B.java:7)\n".to_owned(),
+            HOUR + 45 * SECOND,
+        ),
+        (
+            "",
+            format!("Traceback (most recent call last):\n{frame}KeyError: held\n"),
+            HOUR + 45 * SECOND,
+        ),
+        ("", "the lock is held\n".to_owned(), HOUR),
+        (
+            &format!("Traceback (most recent call last):\n{frame}"),
+            "KeyError: held\n".to_owned(),
+            HOUR,
+        ),
+    ] {
+        let mut node = Node::new(true);
+        write_at(&mut node, "a.log", &format!("{record}{earlier}"), HOUR);
+        check_times(&mut node, "started", &[HOUR]);
+        write_at(&mut node, "a.log", &later, HOUR + 45 * SECOND);
+        check_times(&mut node, "held", &[expected]);
+    }
+}
+
 #[test]
 fn banner_is_not_later_than_the_first_timestamp() {
     let mut node = Node::new(true);

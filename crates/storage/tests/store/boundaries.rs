@@ -1,6 +1,6 @@
 //! A boundary that is found from a sample must be one that a parse from the file's start passes.
 
-use crate::random::{LogGenerator, START_TIME};
+use crate::random::{LogGenerator, START_TIME, create_syslog};
 use insitu_formats::{EventReader, Format, FormatConfig, ReadState};
 use rand::prelude::*;
 use std::collections::HashMap;
@@ -15,7 +15,10 @@ fn check_boundaries(content: &[u8], timezone: &str) -> usize {
         timezone: Some(timezone.into()),
         ..FormatConfig::default()
     };
-    let format = Arc::new(Format::new(&config).unwrap());
+    check_format_boundaries(content, &Arc::new(Format::new(&config).unwrap()))
+}
+
+fn check_format_boundaries(content: &[u8], format: &Arc<Format>) -> usize {
     let create_reader = || EventReader::new(format.clone(), START_TIME, ReadState::default());
     let (mut reader, mut offset, mut states) = (create_reader(), 0, HashMap::new());
     while offset < content.len() {
@@ -40,6 +43,16 @@ fn check_boundaries(content: &[u8], timezone: &str) -> usize {
 fn boundaries_in_untidy_logs_are_exact() {
     let counts = (0..6)
         .map(|style| check_boundaries(&LogGenerator::new(5).create_log(style, 300_000), "UTC"));
+    assert!(counts.sum::<usize>() > 500);
+}
+
+#[test]
+fn boundaries_among_the_stack_traces_of_several_processes_in_syslog_are_exact() {
+    let counts = (0..4).map(|seed| {
+        let content = create_syslog(seed, 200_000);
+        let format = Format::new(&FormatConfig::default()).unwrap();
+        check_format_boundaries(&content, &format.for_file(&content))
+    });
     assert!(counts.sum::<usize>() > 500);
 }
 

@@ -116,6 +116,16 @@ fn logs_with_undecided_events_give_one_answer() {
     });
 }
 
+#[test]
+fn output_of_several_processes_in_syslog_gives_one_answer() {
+    check_seeds(|seed| {
+        vec![(
+            "syslog.1".into(),
+            crate::random::create_syslog(seed, 150_000),
+        )]
+    });
+}
+
 /// Bug 1524.
 #[test]
 fn comparisons_with_each_form_of_list_give_one_answer() {

@@ -290,6 +290,27 @@ impl LogGenerator {
     }
 }
 
+/// A syslog in which three processes write the lines of text records and their stack traces in turns.
+pub fn create_syslog(seed: u64, length: usize) -> Vec<u8> {
+    let mut generator = LogGenerator::new(seed);
+    let outputs = [(); 3].map(|()| generator.create_log(2, length / 3));
+    let mut outputs =
+        (outputs.each_ref()).map(|it| it.split_inclusive(|&byte| byte == b'\n').peekable());
+    let (mut content, mut time) = (Vec::new(), START_TIME);
+    while outputs.iter_mut().any(|lines| lines.peek().is_some()) {
+        let process = generator.random.random_range(0..outputs.len());
+        for line in (&mut outputs[process]).take(generator.random.random_range(1..30)) {
+            time += generator.random.random_range(1..5_000);
+            let time = jiff::Timestamp::from_microsecond(time)
+                .unwrap()
+                .strftime("%FT%T%.6f+00:00");
+            content.extend(format!("{time} web-1 shop[7{process}]: ").bytes());
+            content.extend(line);
+        }
+    }
+    content
+}
+
 pub fn visit_events(content: &[u8], mut visit: impl FnMut(&insitu_formats::Event<'_>)) {
     let format = Format::new(&FormatConfig {
         timezone: Some("UTC".into()),
