@@ -41,6 +41,8 @@ a stack trace, or an indented line after a level.
 Parsing each line's header in the framer costs about 1,500 instructions, against 4,000 for the whole read. `EvidenceFinder` tests each line once, 48 lines ahead, with
 the tests that the framer made anyway. Only the lines before evidence are parsed. It is an optimization alone: near the end of the input the parse decides, so a growing log has the same events.
 
+A scan splits a large file at boundaries that it finds in samples of 128 KiB. The generated test showed an event that spanned a whole sample, so a gap has at most 64 KiB.
+
 ## Cost
 
 Instructions of the read loop, by callgrind. The events, levels, times and IDs of all samples are unchanged.

@@ -8,7 +8,7 @@ use crate::framing::envelope::Envelope;
 use crate::framing::frame::{Frame, Framer, Piece};
 use crate::framing::interleaved::Run;
 use crate::framing::line::{Line, decode_text, trim_line};
-use crate::framing::{message_lines, stack_trace};
+use crate::framing::{message_lines, stack_trace, wrapped};
 use crate::skeleton::{Effort, SkeletonCache};
 use crate::structured::delimited::Columns;
 use crate::structured::{journal, journal_json, json, otlp};
@@ -126,7 +126,8 @@ impl EventReader {
     /// The state depends on the last two timestamps. So their events and the next must each start with a line
     /// that continues no frame, and the timestamps must have only one reading. The lines of a traceback
     /// that repeat one header look like such events too, so a sample of one needs a change of time before them.
-    /// A file with columns has no such position, since any earlier line may be a header.
+    /// A file with columns has no such position, since any earlier line may be a header. In one with a wrapper, the sample
+    /// must be longer than a gap inside an event.
     pub fn find_boundary(mut self, sample: &[u8]) -> Option<(usize, ReadState)> {
         let (mut starts, mut times) = (Vec::new(), Vec::new());
         let end = self.read(sample, false, |event| {
@@ -148,6 +149,7 @@ impl EventReader {
         let is_certain = starts.len() >= MIN_SAMPLE_FRAMES
             && !self.clock.has_used_context
             && self.format.context.layout.columns.is_empty()
+            && (!self.format.has_wrapper() || end > wrapped::MAX_GAP_BYTES)
             && !(times[1] == times[times.len() - 2] && stack_trace::has_traceback_frame(sample))
             && starts
                 .iter()
@@ -529,6 +531,11 @@ fn collect_parts<'a>(pieces: &[Piece<'_>], arena: &'a Bump) -> &'a [Range<usize>
 }
 
 impl Format {
+    /// Whether each line has the header of syslog or of a supervisor, so that the events of several processes may interleave.
+    pub fn has_wrapper(&self) -> bool {
+        self.context.layout.wrapper.is_some()
+    }
+
     /// The length of the whole lines at the start of a file that continue `previous_frame`, the last frame
     /// of the file before it. Without `previous_frame`, the length that could continue some frame.
     pub fn measure_continuation(&self, previous_frame: Option<&[u8]>, head: &[u8]) -> usize {

@@ -21,6 +21,9 @@ pub trait Entry<'a>: Copy {
     /// The most entries from the first of an event to the first one that confirms it.
     const MAX_UNCONFIRMED_ENTRIES: usize = usize::MAX;
 
+    /// The most bytes from one line of an event to the next.
+    const MAX_GAP_BYTES: usize = usize::MAX;
+
     fn parse(line: &Line<'a>, file: &FileLayout) -> Option<Self>;
 
     /// False if the entry is known to be a whole record.
@@ -232,6 +235,8 @@ impl<'a, E: Entry<'a>> Entries<'a, E> {
                             .is_failure_output(open.multiline.as_ref(), &open.first.envelope)
                 };
                 if entry.measure_distance(&self.0[previous_index].entry) > MAX_GAP_DURATION
+                    || self.0[index].line.get_end() - self.0[previous_index].line.get_end()
+                        > E::MAX_GAP_BYTES
                     || gap_length > MAX_FAILURE_GAP_LINES
                     || gap_length == MAX_GAP_LINES + 1 && !is_unfinished()
                 {

@@ -25,6 +25,9 @@ use std::ops::Range;
 /// The most lines from the first of an event to the first evidence that it has several.
 const MAX_EVIDENCE_DISTANCE: usize = 48;
 
+/// The most bytes of other processes between two lines of an event. A longer sample shows each event that is open at its end.
+pub const MAX_GAP_BYTES: usize = 64 << 10;
+
 /// What precedes each line of output in a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Wrapper {
@@ -178,6 +181,7 @@ fn skip_rfc5424_header(line: &[u8]) -> Option<&[u8]> {
 
 impl<'a> Entry<'a> for WrappedLine<'a> {
     const MAX_UNCONFIRMED_ENTRIES: usize = MAX_EVIDENCE_DISTANCE;
+    const MAX_GAP_BYTES: usize = MAX_GAP_BYTES;
 
     fn parse(line: &Line<'a>, file: &FileLayout) -> Option<Self> {
         WrappedLine::parse(line.bytes, file)

@@ -259,13 +259,18 @@ impl NodeSnapshot {
                 let (frame, offset) = (&located.event.frame, located.buffer_offset);
                 frames.push(offset + frame.start as u64..offset + frame.end as u64);
             });
-            let mut open_frame = None;
+            // An event that awaits its writer's next line may precede those of other writers that are whole.
+            let has_several_writers =
+                file.content.format.has_wrapper() || file.content.generation.is_binary;
+            let (mut last_frame, mut is_open) = (None, false);
             for (line, frame) in lines.iter_mut().rev().zip(frames.iter().rev()) {
-                if open_frame.replace(frame) != Some(frame) && !reader.is_last_frame(frame.clone())
-                {
+                if last_frame.replace(frame) != Some(frame) {
+                    is_open = reader.is_last_frame(frame.clone());
+                }
+                if !is_open && !has_several_writers {
                     break;
                 }
-                line.is_last_in_file = true;
+                line.is_last_in_file = is_open;
             }
         }
         (positions, lines)

@@ -15,10 +15,14 @@ fn check_boundaries(content: &[u8], timezone: &str) -> usize {
         timezone: Some(timezone.into()),
         ..FormatConfig::default()
     };
-    check_format_boundaries(content, &Arc::new(Format::new(&config).unwrap()))
+    check_format_boundaries(
+        content,
+        &Arc::new(Format::new(&config).unwrap()),
+        SAMPLE_BYTES,
+    )
 }
 
-fn check_format_boundaries(content: &[u8], format: &Arc<Format>) -> usize {
+fn check_format_boundaries(content: &[u8], format: &Arc<Format>, sample_bytes: usize) -> usize {
     let create_reader = || EventReader::new(format.clone(), START_TIME, ReadState::default());
     let (mut reader, mut offset, mut states) = (create_reader(), 0, HashMap::new());
     while offset < content.len() {
@@ -26,7 +30,7 @@ fn check_format_boundaries(content: &[u8], format: &Arc<Format>) -> usize {
         states.insert(offset, reader.get_state());
     }
     let mut boundary_count = 0;
-    for (start, sample) in content.windows(SAMPLE_BYTES).enumerate().step_by(1_009) {
+    for (start, sample) in content.windows(sample_bytes).enumerate().step_by(1_009) {
         if let Some((length, state)) = create_reader().find_boundary(sample) {
             assert_eq!(
                 states.get(&(start + length)),
@@ -49,9 +53,11 @@ fn boundaries_in_untidy_logs_are_exact() {
 #[test]
 fn boundaries_among_the_stack_traces_of_several_processes_in_syslog_are_exact() {
     let counts = (0..4).map(|seed| {
-        let content = create_syslog(seed, 200_000);
+        let content = create_syslog(seed, 250_000);
         let format = Format::new(&FormatConfig::default()).unwrap();
-        check_format_boundaries(&content, &format.for_file(&content))
+        let format = format.for_file(&content);
+        check_format_boundaries(&content, &format, SAMPLE_BYTES)
+            + check_format_boundaries(&content, &format, 128 << 10)
     });
     assert!(counts.sum::<usize>() > 500);
 }
