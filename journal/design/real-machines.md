@@ -109,3 +109,9 @@ queries at its start wait. The target is a p99 of 1.5 s.
 The answers named exactly the faulty nodes, with one exception: in the third row, five answers within one second also named a node with no
 injected fault. The cause is unknown. The slowest query of the second row waited 717 ms for the paused nodes, and took four times its usual time for
 the rest, probably because the queries that had waited all continued at once on three cores.
+
+## The limits after the fixes of 1681 to 1684
+
+**The question, for 128 one-core machines with a full-size hour of logs each:** does each recipe and each broad query of `crates/bench/fleet/limits.py` give a complete
+answer, or one that is exact for a range of at least 5 minutes (1 minute with six at once), without naming a healthy node and within 256 MB? One machine cannot answer it:
+its 32 cores and its disk hold a quarter of that fleet, and the bugs showed only when a query's work exceeded its timeout on slow cores and real links.
