@@ -115,3 +115,31 @@ the rest, probably because the queries that had waited all continued at once on 
 **The question, for 128 one-core machines with a full-size hour of logs each:** does each recipe and each broad query of `crates/bench/fleet/limits.py` give a complete
 answer, or one that is exact for a range of at least 5 minutes (1 minute with six at once), without naming a healthy node and within 256 MB? One machine cannot answer it:
 its 32 cores and its disk hold a quarter of that fleet, and the bugs showed only when a query's work exceeded its timeout on slow cores and real links.
+
+6546b53d ran for 20 minutes (44 core-hours) with packets of 1,500 bytes, 294 GB of logs, live writers, agents that logged at `debug`, and 2 flagships a second beside everything.
+Each figure is one run. The earlier figures are those of 7a553fae on other machines, without the flagships.
+
+| Query | 7a553fae, alone | Alone | Six at once |
+| --- | --- | --- | --- |
+| `{service:gateway} then {level:error}` | nothing after 62 s; read 275 GB | complete, 4.6 s; read 0.2 GB | complete, 9.8 s |
+| `{retrying} then {service:gateway status:200}` | 26.4 s; read 132 GB | complete, 4.2 s; read 0.3 GB | complete, 8.5 s |
+| `{"checkout started"} --sort duration` | nothing after 61 s | exact for 592 s, after 60 s | exact for 1,014 s; beside five broad ones for 554 s |
+| `patterns` | 32 healthy nodes named, 61 s; 304 MB into one | all nodes, too many templates, 19 s; 69 MB into one | the same, 21 s |
+| `{service:gateway} -n 0` | 10.3 s; sent 1.0 GB | complete, **20.7 s; sent 2.1 GB** | complete, 54 s |
+| `{tenant:t-3}` | 4.2 s | complete, 5.6 s | complete, 17 s |
+| `graph` | 10.6 s; sent 1.0 GB | estimated, 15.4 s; sent 1.6 GB | estimated, 40 s |
+| `{service:checkout} > {service:payment level:warn}` | 15.5 s | complete, 18.0 s | complete, 34 s |
+| `{service:gateway status:5xx} --by first_error.service` | | **partial**, 5.9 s | **partial**, 8.7 s |
+| `{service:gateway} --reverse --sort duration` | | **234 s**, after 60 s; sent 6.5 GB | 99 s |
+| The other 24 recipes | complete | complete, 0.1 to 13.5 s | complete |
+
+Each narrowed count that was rerun was equal. One rerun, of the 99 s, first had a gap whose reason the script did not keep, and was equal when I repeated it by hand.
+1,798 of 1,800 flagships were right, at p50 210 ms and p99 1.1 s. The other two named one machine `stalled`, which was the slowest in 10% of all count rounds.
+
+What still misses the target:
+
+- **Memory (1685).** The median peak was 195 MiB, but 8 agents reached 255 to 289 MiB. Sampled once a second, `patterns` alone took one agent to 265 MiB, and no other query alone took any past 205.
+  The six broadest at once (the rows of `-n 0`, `tenant`, `graph`, `>`, `patterns` and `"checkout started"`) took at least six past 264 MiB, and one to 321.
+- **Those six at once (2251):** `graph` covered only 16 s, and `{tenant:t-3}` lacked one node, whose name and reason I did not keep.
+- **The first errors** of 10 of 21,000 traces were undecided, all within 3 s around the agents' start. I did not confirm that the first clock samples cause it.
+- **8 million linked IDs** take two passes and twice the bytes that 7.3 million took. Whether the size or a fix causes that is not separated.
