@@ -17,6 +17,7 @@ mod json;
 mod line;
 mod losses;
 mod payload;
+mod rate_limit;
 mod reader;
 mod table;
 
@@ -25,6 +26,7 @@ pub use header::{Header, SIGNATURE};
 pub use input::ReadAt;
 pub use line::MAX_LINE_BYTES;
 pub use losses::{Loss, LossCause};
+pub use rate_limit::RateLimit;
 pub use reader::TextReader;
 pub use table::EntryTable;
 

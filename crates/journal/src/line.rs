@@ -33,15 +33,17 @@ pub(crate) enum KnownField {
     Priority,
     Transport,
     Unit,
+    SourceTime,
 }
 
-const KNOWN_NAMES: [&str; 6] = [
+const KNOWN_NAMES: [&str; 7] = [
     "_BOOT_ID",
     "MESSAGE",
     "MESSAGE_ID",
     "PRIORITY",
     "_TRANSPORT",
     "_SYSTEMD_UNIT",
+    "_SOURCE_REALTIME_TIMESTAMP",
 ];
 
 /// The bytes `,"NAME":value` in a buffer.

@@ -3,6 +3,7 @@
 use crate::Micros;
 use crate::error::JournalError;
 use crate::line::{EntryPosition, KnownField, LineEncoder};
+use crate::rate_limit::{PoolHistory, RateLimit};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -22,6 +23,8 @@ const MIN_PAUSE: Micros = 100_000;
 const MAX_RESUMPTION_COUNT: usize = 256;
 /// Stands for the kernel among the keys of [`hash_pool`].
 const KERNEL_POOL: u64 = 0;
+/// For each unit.
+const POOL_COUNT: u64 = 5;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Loss {
@@ -30,6 +33,8 @@ pub struct Loss {
     pub cause: LossCause,
     /// A sentence about the file.
     pub detail: String,
+    /// Until this time, an ordinary pause of the unit explains the file as well, and this is no loss.
+    pub doubt_time: Micros,
     report: Option<Report>,
 }
 
@@ -43,9 +48,14 @@ struct Report {
 }
 
 /// The recent entries of one pool.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Burst {
+    /// Empty for the kernel.
+    unit: String,
+    history: PoolHistory,
     last_time: Micros,
+    /// When the last entry was sent, which is earlier if journald has paused.
+    last_source_time: Micros,
     entry_count: u64,
 }
 
@@ -54,6 +64,7 @@ struct Burst {
 struct Resumption {
     unit_hash: u64,
     seqnum: u64,
+    /// From the sending of the previous entry to the receipt of this one.
     pause: [Micros; 2],
 }
 
@@ -70,6 +81,7 @@ pub(crate) struct LossTracker {
     pub losses: Vec<Loss>,
     /// The last loss is of the entries just before the next one, whose time ends it.
     is_skipping: bool,
+    last_source_time: Option<Micros>,
     /// By [`hash_pool`].
     bursts: HashMap<u64, Burst>,
     /// The latest ones.
@@ -91,7 +103,8 @@ fn hash_pool(unit_hash: u64, priority: Option<&[u8]>) -> u64 {
 impl LossTracker {
     /// Records that the next entry has `error`. `times` are those of the previous entry and of the file's last, if known.
     pub fn add_error(&mut self, error: &JournalError, times: [Option<Micros>; 2]) {
-        let since = times[0].map_or(Micros::MIN, |time| time - MAX_QUEUE_DELAY);
+        let since =
+            (self.last_source_time.or(times[0])).map_or(Micros::MIN, |time| time - MAX_QUEUE_DELAY);
         let until = times[1].filter(|&last| Some(last) >= times[0]);
         let until = until.map_or(Micros::MAX, |time| time + 1);
         if let Some(loss) = self.losses.last_mut().filter(|_| self.is_skipping) {
@@ -108,6 +121,7 @@ impl LossTracker {
             times: since..until,
             cause,
             detail,
+            doubt_time: Micros::MIN,
             report: None,
         });
         self.is_skipping = true;
@@ -115,10 +129,21 @@ impl LossTracker {
 
     /// Examines the last entry of `encoder`.
     #[inline]
-    pub fn add_entry(&mut self, encoder: &LineEncoder, position: EntryPosition) {
+    pub fn add_entry(
+        &mut self,
+        encoder: &LineEncoder,
+        position: EntryPosition,
+        get_limit: impl Fn(&str) -> RateLimit,
+    ) {
+        let source_time = (encoder.get_string(KnownField::SourceTime))
+            .and_then(|digits| str::from_utf8(digits).ok()?.parse().ok())
+            .map_or(position.received, |time: Micros| {
+                time.clamp(0, position.received.max(0))
+            });
+        self.last_source_time = Some(source_time);
         let is_after_error = std::mem::take(&mut self.is_skipping);
         if let Some(loss) = self.losses.last_mut().filter(|_| is_after_error) {
-            let since = loss.times.start.min(position.received - MAX_QUEUE_DELAY);
+            let since = loss.times.start.min(source_time - MAX_QUEUE_DELAY);
             loss.times = since..position.received.max(loss.times.start + MAX_QUEUE_DELAY) + 1;
         }
         let (transport, unit) = (
@@ -142,17 +167,30 @@ impl LossTracker {
             });
             self.narrow_loss(&mut loss);
             self.losses.push(loss);
+        } else if let Some(burst) = self.bursts.get(&pool)
+            && position.received - burst.last_time >= MIN_PAUSE
+            && let Some(loss) = burst.find_unreported_loss(
+                get_limit(&burst.unit),
+                Some(position.received),
+                |time| burst.history.count_since(time),
+            )
+        {
+            self.add_loss(loss);
         }
         if self.bursts.len() >= MAX_POOL_COUNT {
             self.bursts.clear();
         }
-        let burst = self.bursts.entry(pool).or_default();
+        let burst = self.bursts.entry(pool).or_insert_with(|| Burst {
+            unit: String::from_utf8_lossy(unit.filter(|_| pool != KERNEL_POOL).unwrap_or_default())
+                .into_owned(),
+            ..Burst::default()
+        });
         if position.received - burst.last_time >= MIN_PAUSE
             && std::mem::take(&mut burst.entry_count) >= MIN_BURST_LENGTH
         {
             let excess = (self.resumptions.len() + 1).saturating_sub(MAX_RESUMPTION_COUNT);
             self.resumptions.drain(..excess);
-            let (seqnum, pause) = (position.seqnum, [burst.last_time, position.received]);
+            let (seqnum, pause) = (position.seqnum, [burst.last_source_time, position.received]);
             self.resumptions.push_back(Resumption {
                 unit_hash,
                 seqnum,
@@ -160,6 +198,43 @@ impl LossTracker {
             });
         }
         (burst.last_time, burst.entry_count) = (position.received, burst.entry_count + 1);
+        burst.last_source_time = source_time;
+        burst.history.add_entry(position.received);
+    }
+
+    /// The messages that journald may have dropped since the last entry of a pool. This file starts at `first_time`.
+    /// `list_trackers` returns those of all files of this journald, which rotates a file at any entry.
+    pub fn list_unreported_losses<'a, I: Iterator<Item = &'a LossTracker>>(
+        &self,
+        first_time: Micros,
+        get_limit: impl Fn(&str) -> RateLimit,
+        list_trackers: impl Fn() -> I,
+    ) -> Vec<Loss> {
+        let find_loss = |(pool, burst): (&u64, &Burst)| {
+            let (limit, last_time) = (get_limit(&burst.unit), burst.history.last_time);
+            let since = last_time.saturating_sub(limit.interval);
+            if first_time < since && burst.history.count_since(since) < limit.burst {
+                return None;
+            }
+            let list_histories =
+                || list_trackers().filter_map(|tracker| Some(&tracker.bursts.get(pool)?.history));
+            let first_times = list_histories().map(|history| history.first_time);
+            let next_time = first_times.filter(|&time| time > last_time).min();
+            let earlier_histories = || list_histories().filter(|it| it.first_time <= last_time);
+            let count_since = |time| earlier_histories().map(|it| it.count_since(time)).sum();
+            burst.find_unreported_loss(limit, next_time, count_since)
+        };
+        let mut losses = Vec::from_iter(self.bursts.iter().filter_map(find_loss));
+        losses.sort_by_key(|loss| loss.times.start);
+        losses
+    }
+
+    /// Whether `loss`, which another file reports without an entry of its unit after it, is of a unit that logs to this file.
+    pub fn has_unit_of(&self, loss: &Loss) -> bool {
+        let report = loss.report.filter(|report| report.pool.is_none());
+        report.is_some_and(|report| {
+            (0..POOL_COUNT).any(|index| self.bursts.contains_key(&(report.unit_hash ^ index)))
+        })
     }
 
     /// Lets a reported `loss` start at the last message that its pool accepted before it, if this file shows that or an earlier one.
@@ -172,7 +247,9 @@ impl LossTracker {
                 && entry.pause[1].abs_diff(loss.times.end) <= MAX_QUEUE_DELAY as u64
         };
         let accepted_time = match report.pool {
-            Some(pool) => self.bursts.get(&pool).map(|burst| burst.last_time),
+            Some(pool) => (self.bursts.get(&pool))
+                .filter(|burst| burst.last_time < loss.times.end - 1)
+                .map(|burst| burst.last_source_time),
             None => self.resumptions.iter().find(is_next).map(|it| it.pause[0]),
         };
         if let Some(time) = accepted_time.filter(|&time| time < loss.times.end - 1) {
@@ -210,6 +287,7 @@ impl LossTracker {
             times: since - MAX_QUEUE_DELAY..position.received + 1,
             cause: LossCause::Limit,
             detail: format!("journald reports \"{message}\"; see {setting}"),
+            doubt_time: Micros::MIN,
             report,
         });
     }
@@ -228,6 +306,32 @@ impl LossTracker {
             (*times, *report) = (times.start.min(later.start)..times.end.max(later.end), None);
         }
         self.losses.push(loss);
+    }
+}
+
+impl Burst {
+    /// The messages that journald may have dropped after the last entry. It forgets their number if another unit starts to log after
+    /// the interval, so only a next entry within that proves anything by having no report.
+    fn find_unreported_loss(
+        &self,
+        limit: RateLimit,
+        next_time: Option<Micros>,
+        count_since: impl Fn(Micros) -> u64,
+    ) -> Option<Loss> {
+        let end = self.last_time.saturating_add(limit.interval);
+        if self.unit.is_empty() || next_time.is_some_and(|time| time <= end) {
+            return None;
+        }
+        Some(Loss {
+            doubt_time: limit.find_doubt_time(self.history.last_time, count_since)?,
+            times: self.last_source_time - MAX_QUEUE_DELAY..end.saturating_add(1),
+            cause: LossCause::Limit,
+            detail: format!(
+                "{} has reached journald's rate limit of {} messages, so later ones may have been dropped without a report; see RateLimitBurst in journald.conf",
+                self.unit, limit.burst
+            ),
+            report: None,
+        })
     }
 }
 

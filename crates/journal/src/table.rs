@@ -7,6 +7,7 @@ use crate::header::Header;
 use crate::input::ReadAt;
 use crate::line::LineEncoder;
 use crate::losses::{Loss, LossTracker};
+use crate::rate_limit::RateLimit;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -80,17 +81,41 @@ impl EntryTable {
         self.tracker.narrow_loss(loss);
     }
 
+    /// The messages that journald may have dropped without a report so far. `get_limit` takes a unit's name, and `list_tables`
+    /// returns all files of the same journald, with this one.
+    pub fn list_unreported_losses<'a, I: Iterator<Item = &'a EntryTable>>(
+        &self,
+        get_limit: impl Fn(&str) -> RateLimit,
+        list_tables: impl Fn() -> I,
+    ) -> Vec<Loss> {
+        let first_time = self.header.first_time.unwrap_or(Micros::MAX);
+        (self.tracker).list_unreported_losses(first_time, get_limit, || {
+            list_tables().map(|table| &table.tracker)
+        })
+    }
+
+    /// Whether `loss`, which another file of the same journald reports, is of messages that this file would have.
+    pub fn shares_loss(&self, loss: &Loss) -> bool {
+        let overlaps = self
+            .header
+            .first_time
+            .is_some_and(|time| time <= loss.times.end + 1_000_000)
+            && self.max_time >= Some(loss.times.start);
+        overlaps && self.tracker.has_unit_of(loss)
+    }
+
     /// Whether an entry from `index` on has no line.
     pub fn has_skipped_entry(&self, index: u64) -> bool {
         self.is_cut || (self.skipped_indexes.last()).is_some_and(|last| last.end > index)
     }
 
     /// Examines the further entries that `header` counts. The table's header must [be able to precede](Header::can_precede)
-    /// it. `report_progress` is called about once a millisecond. Only I/O fails.
+    /// it. `get_limit` takes a unit's name. `report_progress` is called about once a millisecond. Only I/O fails.
     pub fn extend(
         &mut self,
         file: &dyn ReadAt,
         header: Header,
+        get_limit: impl Fn(&str) -> RateLimit,
         report_progress: impl Fn(),
     ) -> std::io::Result<()> {
         self.header = header;
@@ -104,7 +129,8 @@ impl EntryTable {
             match offsets {
                 Ok(offsets) => {
                     for &offset in &offsets {
-                        self.add_entry(file, &mut encoder, offset, offsets[offsets.len() - 1])?;
+                        let last_offset = offsets[offsets.len() - 1];
+                        self.add_entry(file, &mut encoder, offset, last_offset, &get_limit)?;
                     }
                 }
                 Err(error) => {
@@ -124,6 +150,7 @@ impl EntryTable {
         encoder: &mut LineEncoder,
         offset: u64,
         last_offset: u64,
+        get_limit: impl Fn(&str) -> RateLimit,
     ) -> std::io::Result<()> {
         let (index, start) = (self.entry_count, self.text_length);
         let result: Result<_> = match self.last_entry.is_none_or(|last| last.0 < offset) {
@@ -132,7 +159,7 @@ impl EntryTable {
         };
         match result {
             Ok(position) => {
-                self.tracker.add_entry(encoder, position);
+                self.tracker.add_entry(encoder, position, get_limit);
                 self.text_length += encoder.line.len() as u64;
                 self.last_entry = Some((offset, position.received));
                 self.max_time = self.max_time.max(Some(position.received));

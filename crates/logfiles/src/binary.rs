@@ -42,11 +42,14 @@ pub(crate) trait BinaryLog: Any + Debug + Send + Sync {
 
     /// The times of the events that the text lacks or may share with another, each with the cause. The file is at `path`, and
     /// the listing has the binary `files`.
-    fn list_losses(&self, path: &Path, files: &[&Generation]) -> Vec<(Range<i64>, ReadError)>;
+    fn list_losses(&self, path: &Path, files: &[&Generation]) -> Vec<FileLoss>;
 
     /// Stores in `cache` what saves decoding the file again after a restart, and returns the path of that.
     fn save_table(&self, cache: &Cache) -> Option<PathBuf>;
 }
+
+/// The `times`, `error` and `doubt_time` of a [`Loss`].
+pub(crate) type FileLoss = (Range<i64>, ReadError, i64);
 
 /// Replaces the methods of [`LogFile`] that have these names.
 pub(crate) trait TextFile: Send + Sync {
@@ -65,6 +68,14 @@ pub struct Loss {
     pub times: Range<i64>,
     pub error: ReadError,
     pub access: Access,
+    doubt_time: i64,
+}
+
+impl Loss {
+    /// `false` while the silence after a file's last events is too short to suggest the loss. A listing outlasts that.
+    pub fn is_due(&self) -> bool {
+        self.doubt_time <= crate::observe::read_clock()
+    }
 }
 
 pub(crate) fn open_text(log: &Arc<dyn BinaryLog>, file: Arc<LogFile>) -> Arc<LogFile> {
@@ -110,12 +121,14 @@ impl Listing {
         for file in &files {
             let logs = file.fingerprint.binary_log.iter();
             let losses = logs.flat_map(|log| log.list_losses(&file.path, &files));
-            self.losses.extend(losses.map(|(times, error)| Loss {
-                path: file.path.clone(),
-                times,
-                error,
-                access: file.access.clone(),
-            }));
+            self.losses
+                .extend(losses.map(|(times, error, doubt_time)| Loss {
+                    doubt_time,
+                    path: file.path.clone(),
+                    times,
+                    error,
+                    access: file.access.clone(),
+                }));
         }
     }
 }

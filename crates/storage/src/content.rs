@@ -10,7 +10,7 @@ use crate::snapshot::stream::split_line::PossibleSplit;
 use crate::snapshot::stream::undated::EventDater;
 use crate::source::Source;
 use insitu_formats::limits::MAX_FRAME_BYTES;
-use insitu_formats::{EventReader, Format, Micros, ReadState, YearStart};
+use insitu_formats::{EventReader, Format, Micros, ReadState, TimeSource, YearStart};
 use insitu_index::events::{EventSource, FrameCursor, LocatedEvent, Locator, Stage};
 use insitu_logfiles::{ContentMark, ContentReader, Generation, ReadError};
 use insitu_model::store::Work;
@@ -328,6 +328,8 @@ pub struct EventStream {
     pub reader: Reader,
     parser: EventReader,
     dater: EventDater,
+    /// An event had no timestamp, so its time depends on the write history, which loses precision with age.
+    pub has_undated_event: bool,
     /// A frame boundary, or `None` for the end of the content.
     end: Option<u64>,
     /// The first `pending_length` bytes start at `offset` and are not parsed yet.
@@ -350,6 +352,7 @@ impl EventStream {
             reader: content.open_reader(work),
             parser: content.create_parser(start.state),
             dater: EventDater::new(content, work),
+            has_undated_event: false,
             end,
             buffer: Vec::new(),
             pending_length: 0,
@@ -404,13 +407,17 @@ impl EventStream {
         self.pending_length = last_newline.map_or(0, |index| index + 1);
     }
 
-    fn parse_pending(&mut self, is_end: bool, visit: impl FnMut(LocatedEvent<'_, '_>)) {
+    fn parse_pending(&mut self, is_end: bool, mut visit: impl FnMut(LocatedEvent<'_, '_>)) {
         let pending = Pending {
             bytes: &self.buffer[..self.pending_length],
             offset: self.offset,
             is_extended_later: !is_end && self.stage == Stage::Reading,
         };
-        let parsed_length = (self.dater).parse_events(&mut self.parser, pending, is_end, visit);
+        let parsed_length =
+            (self.dater).parse_events(&mut self.parser, pending, is_end, |located| {
+                self.has_undated_event |= located.event.time_source != TimeSource::Own;
+                visit(located);
+            });
         let length = if is_end {
             self.pending_length
         } else {

@@ -224,7 +224,7 @@ fn examine_source(
         samples: samples.collect(),
         problems,
         skipped,
-        losses,
+        losses: losses.into_iter().filter(|loss| loss.is_due()).collect(),
         files_in_doubt,
         journal_copies: listing.journal_copies,
         shadowed_streams: listing.shadowed_streams,

@@ -106,7 +106,9 @@ fn the_text_of_a_file_that_is_being_written_only_grows() {
         let header = Header::read(&file).unwrap();
         assert!(table.get_header().can_precede(&header));
         let mut extended = table.clone();
-        extended.extend(&file, header, || ()).unwrap();
+        extended
+            .extend(&file, header, |_| Default::default(), || ())
+            .unwrap();
         // As in the agent, a header that was read during a write gets another attempt.
         if !extended.has_skipped_entry(0) {
             lengths.push(extended.get_text_length());

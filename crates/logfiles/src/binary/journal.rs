@@ -2,9 +2,10 @@
 
 mod losses;
 pub(super) mod names;
+mod rate_limits;
 mod stored_table;
 
-use super::{BinaryLog, TextFile};
+use super::{BinaryLog, FileLoss, TextFile};
 use crate::cache::Cache;
 use crate::error::ReadError;
 use crate::file::LogFile;
@@ -14,7 +15,6 @@ use insitu_journal::{EntryTable, Header, JournalError, ReadAt, SIGNATURE, TextRe
 use insitu_scheduler::get_current_work;
 use parking_lot::Mutex;
 use std::io;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -75,7 +75,7 @@ fn read_journal(
     });
     let table = match known {
         Some(known) if *known.table.get_header() != header => {
-            extend_table(&known.table, &file, header)?.into()
+            extend_table(&known.table, &file, header, path)?.into()
         }
         Some(known) if !is_final && !known.is_final => return Ok(Some(known.clone())),
         Some(known) => known.table.clone(),
@@ -83,7 +83,7 @@ fn read_journal(
             Some(table) => table.into(),
             None => {
                 stored_table::remove_table(cache, &header, &stamp);
-                extend_table(&EntryTable::new(header), &file, header)?.into()
+                extend_table(&EntryTable::new(header), &file, header, path)?.into()
             }
         },
     };
@@ -112,16 +112,23 @@ fn read_header(file: &LogFile) -> Result<Option<Header>, ReadError> {
     }
 }
 
-/// `known`, with the further entries of `file`, which has `header`.
+/// `known`, with the further entries of `file`, which has `header` and is at `path`.
 fn extend_table(
     known: &EntryTable,
     file: &LogFile,
     header: Header,
+    path: &Path,
 ) -> Result<EntryTable, ReadError> {
+    let limits = rate_limits::RateLimits::load_cached(path);
     let work = get_current_work().unwrap_or_default();
     let extend = |header| {
         let mut table = known.clone();
-        table.extend(file, header, || work.report_progress())?;
+        table.extend(
+            file,
+            header,
+            |unit| limits.get_limit(unit),
+            || work.report_progress(),
+        )?;
         Ok(table)
     };
     let table: EntryTable = extend(header)?;
@@ -157,7 +164,7 @@ impl BinaryLog for JournalFile {
         })
     }
 
-    fn list_losses(&self, path: &Path, files: &[&Generation]) -> Vec<(Range<i64>, ReadError)> {
+    fn list_losses(&self, path: &Path, files: &[&Generation]) -> Vec<FileLoss> {
         losses::list_losses(self, path, files)
     }
 

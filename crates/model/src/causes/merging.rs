@@ -176,8 +176,8 @@ fn apply_rule<T: TemplateEvents>(entries: &mut HashMap<String, T>, rule: &Rule) 
         if counts.is_empty() {
             return;
         }
-        // All are removed first, since one's replacement may itself be replaced.
-        let mut replacements = Vec::new();
+        // All are removed first, since one's replacement may itself be replaced. Its contexts depend on all of its events.
+        let mut replacements = HashMap::default();
         candidates.retain(|(template, contexts)| {
             let counted = (contexts.iter())
                 .filter_map(|context| Some((*counts.get(context)?, context.get_index())));
@@ -187,7 +187,9 @@ fn apply_rule<T: TemplateEvents>(entries: &mut HashMap<String, T>, rule: &Rule) 
             };
             let mut words = Vec::from_iter(template.split(' '));
             (rule.mask)(&mut words, index);
-            replacements.extend((entries.remove(template)).map(|stats| (words.join(" "), stats)));
+            if let Some(stats) = entries.remove(template) {
+                merge_entry(&mut replacements, words.join(" "), stats);
+            }
             false
         });
         for (masked, stats) in replacements {

@@ -2,12 +2,15 @@
 
 A log gets one line every 500 s for a week. The script sets each modification time, so that the week takes seconds.
 The first 400 lines are indexed with their right times, and are compared after 800 more. --control adds only 100 more.
+With --touch (2253), the agent sees one new modification time without growth, and indexes the file again.
 """
 
 # seconds: 50
 # varies: race
 
 import os
+import signal
+import sys
 import time
 
 from single_node import Cluster, append_lines, run_check
@@ -22,8 +25,15 @@ def check(root, is_control):
     def append_and_index(indexes):
         """Returns the time of each line."""
         for index in indexes:
+            # A write sets both at once.
+            cluster.process.send_signal(signal.SIGSTOP)
+            os.waitpid(cluster.process.pid, os.WUNTRACED)
             append_lines(path, [f"INFO:     request w{index}x done"])
             os.utime(path, (start_time + index * STEP_SECONDS,) * 2)
+            cluster.process.send_signal(signal.SIGCONT)
+            if index == 1150 and "--touch" in sys.argv:
+                cluster.count_events("*")
+                os.utime(path, (start_time + index * STEP_SECONDS + 1,) * 2)
             cluster.count_events("*")
             if index % 100 == 99:
                 cluster.wait_until_indexed()

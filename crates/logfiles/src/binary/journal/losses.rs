@@ -1,12 +1,13 @@
 //! The gaps of one journal file, as far as all files of its machine show them.
 
 use super::JournalFile;
+use super::rate_limits::RateLimits;
+use crate::binary::FileLoss;
 use crate::error::ReadError;
 use crate::generation::Generation;
 use insitu_journal::LossCause;
 use std::any::Any;
 use std::cell::LazyCell;
-use std::ops::Range;
 use std::path::Path;
 
 const RUNTIME_DIRECTORY: &str = "/run/log/journal";
@@ -21,25 +22,44 @@ pub(super) fn list_losses(
     journal: &JournalFile,
     path: &Path,
     files: &[&Generation],
-) -> Vec<(Range<i64>, ReadError)> {
+) -> Vec<FileLoss> {
     let siblings = LazyCell::new(|| {
         let files = files.iter().filter(|it| it.path.parent() == path.parent());
         Vec::from_iter(files.filter_map(|file| get_journal(file)))
     });
+    let list_tables = || siblings.iter().map(|sibling| &*sibling.table);
+    let narrow_loss = |loss: &insitu_journal::Loss| {
+        let mut loss = loss.clone();
+        list_tables().for_each(|table| table.narrow_loss(&mut loss));
+        loss
+    };
     let convert = |mut loss: insitu_journal::Loss| {
-        (siblings.iter()).for_each(|sibling| sibling.table.narrow_loss(&mut loss));
         // journald has received no entry after the file's last change, unless the clock has stepped back.
         if loss.times.end == i64::MAX && journal.is_final {
             let max_time = journal.table.get_max_time().unwrap_or(0);
             loss.times.end = max_time.max(journal.stamp.changed / 1000) + 1;
         }
-        match loss.cause {
-            LossCause::Damage => (loss.times, ReadError::Damaged(loss.detail)),
-            LossCause::Limit => (loss.times, ReadError::Unreadable(loss.detail)),
-        }
+        let error = match loss.cause {
+            LossCause::Damage => ReadError::Damaged(loss.detail),
+            LossCause::Limit => ReadError::Unreadable(loss.detail),
+        };
+        (loss.times, error, loss.doubt_time)
     };
-    let losses = journal.table.get_losses().iter().cloned().map(convert);
-    losses
+    let table = &journal.table;
+    let mut losses = Vec::from_iter(table.get_losses().iter().map(narrow_loss));
+    // journald reports the dropped messages of a user's file in the system's, which may need another access group.
+    if (path.file_name()).is_some_and(|name| name.as_encoded_bytes().starts_with(b"user-")) {
+        let reported_losses = list_tables().flat_map(|table| table.get_losses());
+        let shared_losses = reported_losses.filter(|loss| table.shares_loss(loss));
+        losses.extend(
+            shared_losses
+                .map(narrow_loss)
+                .filter(|loss| table.shares_loss(loss)),
+        );
+    }
+    let limits = RateLimits::load_cached(path);
+    losses.extend(table.list_unreported_losses(|unit| limits.get_limit(unit), list_tables));
+    (losses.into_iter().map(convert))
         .chain(find_unfinished_flush(journal, path, files))
         .collect()
 }
@@ -50,7 +70,7 @@ fn find_unfinished_flush(
     journal: &JournalFile,
     path: &Path,
     files: &[&Generation],
-) -> Option<(Range<i64>, ReadError)> {
+) -> Option<FileLoss> {
     let machine = path.strip_prefix(RUNTIME_DIRECTORY).ok()?.parent()?;
     let (start, end) = (
         journal.table.get_header().first_time?,
@@ -62,5 +82,5 @@ fn find_unfinished_flush(
             && other.path.parent().is_some_and(|it| it.ends_with(machine))
     };
     let error = ReadError::Ambiguous(FLUSH_DETAIL.to_owned());
-    (files.iter().any(is_copy)).then_some((i64::MIN..end + 1, error))
+    (files.iter().any(is_copy)).then_some((i64::MIN..end + 1, error, i64::MIN))
 }

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The seed of the checksum. It changes with the fields of [`EntryTable`].
-const TABLE_VERSION: u64 = 2;
+const TABLE_VERSION: u64 = 3;
 
 fn get_path(cache: &Cache, header: &Header, stamp: &Stamp) -> Option<PathBuf> {
     let key = postcard::to_vec(&(header, stamp.inode, stamp.size, stamp.modified)).ok()?;

@@ -50,8 +50,8 @@ pub fn run_compaction(
     }
 }
 
-/// Builds one segment for the content of `inputs` from the logs, or returns `None` if that does not pay or
-/// fails.
+/// Builds one segment for the content of `inputs` from the logs, or returns `None` if that does not pay,
+/// fails, or could change the time of an event.
 fn rebuild_segment(
     layout: &Layout,
     inputs: &[&SegmentUse],
@@ -99,7 +99,7 @@ fn rebuild_segment(
         builder
             .add_stream(&mut stream, file.head, stop)
             .ok()
-            .filter(|&is_complete| is_complete)?;
+            .filter(|&is_complete| is_complete && !stream.has_undated_event)?;
     }
     builder.finish().ok()
 }

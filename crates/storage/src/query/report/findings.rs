@@ -68,7 +68,8 @@ impl Findings {
             );
         }
         // Losses of one file can be days apart, so they stay separate gaps.
-        findings.gaps.extend(listing.losses.iter().map(|loss| {
+        let losses = listing.losses.iter().filter(|loss| loss.is_due());
+        findings.gaps.extend(losses.map(|loss| {
             let (since, until) = (loss.times.start, loss.times.end);
             let path = loss.path.to_string_lossy().into_owned();
             create_gap(Some(path), Window { since, until }, &loss.error)
