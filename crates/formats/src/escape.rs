@@ -9,6 +9,15 @@ const SHORT_RUN_BYTES: usize = 32;
 
 /// Decodes the escapes of a JSON or logfmt string and removes color codes. An unknown escape stays as it is.
 pub fn unescape<'a>(text: &[u8], arena: &'a Bump) -> &'a [u8] {
+    match decode_escapes(text, arena) {
+        (decoded, true) => strip_color(decoded, arena),
+        (decoded, false) => decoded,
+    }
+}
+
+/// Like [`unescape`], but keeps color codes, and returns whether an escape starts one.
+#[inline(always)]
+pub fn decode_escapes<'a>(text: &[u8], arena: &'a Bump) -> (&'a [u8], bool) {
     let output = arena.alloc_slice_fill_copy(text.len() + SHORT_RUN_BYTES, 0);
     let (mut index, mut length) = (0, 0);
     let mut has_color = false;
@@ -43,11 +52,7 @@ pub fn unescape<'a>(text: &[u8], arena: &'a Bump) -> &'a [u8] {
     );
     copy_run(&text[index..], &mut output[length..]);
     length += text.len() - index;
-    if has_color {
-        strip_color(&output[..length], arena)
-    } else {
-        &output[..length]
-    }
+    (&output[..length], has_color)
 }
 
 /// Decodes a value of RFC 5424's structured data, in which only `"`, `\` and `]` are escaped.

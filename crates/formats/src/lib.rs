@@ -42,6 +42,7 @@ mod framing;
 mod id;
 mod level;
 pub mod limits;
+mod output;
 mod parse;
 mod path;
 mod profile;
@@ -56,7 +57,7 @@ mod time;
 mod undecided;
 
 pub use context::{CONTEXT_BYTES, FileContext};
-pub use escape::{strip_color, strip_escaped_color, unescape};
+pub use escape::{decode_escapes, strip_color, strip_escaped_color, unescape};
 pub use event::{
     EnvelopeFormat, Event, Field, LineFormat, Micros, Nesting, Role, SparseArray, TimeSource,
 };
@@ -65,6 +66,7 @@ pub use framing::stack_trace::{has_exception_name, is_exception_head};
 pub use framing::trace_extent::starts_stack_trace;
 pub use id::key::{fingerprint_trace_id, list_id_literals, normalize_trace_id};
 pub use level::Level;
+pub use output::unwrap_output;
 pub use path::find_path_fields;
 pub use profile::SAMPLE_BYTES;
 pub use reader::EventReader;
@@ -72,6 +74,7 @@ pub use record_summary::RecordSummary;
 pub use skeleton::{Skeleton, Variability};
 pub use structured::delimited::Columns;
 pub use structured::journal_json::may_have_byte_array;
+pub use structured::json_scanner::{Scalar, Scanner};
 pub use tables::times::SHARED_ABBREVIATIONS;
 pub use time::clock::{MAX_DAYS_BACK, ReadState, YearStart};
 pub use time::journal_queue::JournalQueue;

@@ -5,13 +5,11 @@
 //! their rows. Agents apply every filter: nothing here drops a line. What a filter cannot express is an [`Error`].
 
 pub mod metrics;
-mod parsers;
 mod re2;
 mod selection;
 pub mod syntax;
 
-pub use parsers::extract_labels;
-pub use selection::{Entry, EntryTooLarge, LineLabels, Selection, StreamLabels, WiderFilter};
+pub use selection::{Entry, EntryTooLarge, LineLabels, Selection, StreamLabels};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {

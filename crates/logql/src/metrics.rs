@@ -4,7 +4,7 @@ mod grouped_count;
 mod operators;
 mod range;
 
-pub use grouped_count::{GroupedCount, GroupedRows};
+pub use grouped_count::{Bucket, CountRows, GroupedCount, GroupedRows};
 pub use range::RangePlan;
 
 use crate::syntax::{Aggregator, Expression, Grouping, RangeAggregation, RangeFunction};

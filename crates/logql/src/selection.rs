@@ -6,20 +6,16 @@
 pub(crate) mod condition;
 mod entries;
 pub(crate) mod label_source;
-mod wider_filter;
 
 pub use entries::{Entry, EntryTooLarge, LineLabels};
-pub use wider_filter::WiderFilter;
 
-use crate::parsers::{Keys, build_object_regexes, sanitize_name};
 use crate::re2::compile_regex;
 use crate::syntax::{Format, LabelFilter, LogQuery, Parser, Stage, TemplatePart, TextPattern};
 use crate::{Result, refuse};
 use condition::Condition;
-use insitu_query::syntax::quote_value;
+use insitu_query::label::{Origin, sanitize_name};
 use label_source::{LabelSource, UNKNOWN_LEVEL, ValueTest};
-use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 const LEVEL_LABEL: &str = "detected_level";
 const ERROR_LABEL: &str = "__error__";
@@ -31,23 +27,20 @@ const BUILT_IN_LABELS: [&str; 3] = ["node", "path", "service_name"];
 /// The time of a translation grows with the square of this.
 const MAX_TEST_COUNT: usize = 64;
 
-/// The names of the labels that identify a stream.
+/// The labels that identify a stream, each with the name of its field.
 #[derive(Clone, Debug)]
-pub struct StreamLabels(BTreeSet<String>);
+pub struct StreamLabels(BTreeMap<String, String>);
 
 impl StreamLabels {
-    /// The built-in labels, and one for each of `fields`.
+    /// The built-in labels, and one for each of `fields`. Of several fields with one label, the last counts.
     pub fn new<'a>(fields: impl IntoIterator<Item = &'a str>) -> StreamLabels {
         let names = fields.into_iter().chain(BUILT_IN_LABELS);
-        StreamLabels(
-            names
-                .map(|name| sanitize_name(name.into()).into_owned())
-                .collect(),
-        )
+        let labels = names.map(|name| (sanitize_name(name), name.to_owned()));
+        StreamLabels(labels.collect())
     }
 
     pub fn list_names(&self) -> Vec<String> {
-        self.0.iter().cloned().collect()
+        self.0.keys().cloned().collect()
     }
 }
 
@@ -56,13 +49,14 @@ pub struct Selection {
     pub(crate) filter: Condition,
     /// Each value of `__error__` with the events that get it. An event keeps its first.
     errors: Vec<(&'static str, Condition)>,
-    /// Those of the server and of the selector.
-    stream_labels: BTreeSet<String>,
+    /// Those of the server and of the selector, each with the name of its field.
+    stream_labels: BTreeMap<String, String>,
     /// The fields that `keep` and `line_format` use before a parser.
     metadata_labels: BTreeSet<String>,
     /// Those that change labels or the line.
     stages: Vec<Stage>,
     test_count: usize,
+    tests_parsed_labels: bool,
 }
 
 impl Selection {
@@ -74,9 +68,11 @@ impl Selection {
             metadata_labels: BTreeSet::new(),
             stages: Vec::new(),
             test_count: 0,
+            tests_parsed_labels: false,
         };
         for matcher in &query.selector {
-            selection.stream_labels.insert(matcher.label.clone());
+            let entry = selection.stream_labels.entry(matcher.label.clone());
+            entry.or_insert_with(|| matcher.label.clone());
             selection.add_label_filter(&LabelFilter::Text(matcher.clone()))?;
         }
         selection.stream_labels.remove(LEVEL_LABEL);
@@ -89,6 +85,11 @@ impl Selection {
     /// The filter in insitu's syntax.
     pub fn build_filter(&self) -> Result<String> {
         self.filter.clone().simplify().format_filter()
+    }
+
+    /// Whether agents parse lines for the filter, since no index decides it.
+    pub fn tests_parsed_labels(&self) -> bool {
+        self.tests_parsed_labels
     }
 
     pub(crate) fn add_condition(&mut self, condition: Condition) {
@@ -127,7 +128,10 @@ impl Selection {
                 self.add_condition(test_line(patterns)?.negate_if(*is_negated));
                 return Ok(());
             }
-            Stage::LabelFilter(filter) => return self.add_label_filter(filter),
+            Stage::LabelFilter(filter) => {
+                self.tests_parsed_labels |= self.list_parsers().count() > 0;
+                return self.add_label_filter(filter);
+            }
             Stage::Parser(parser) => self.add_parser(parser)?,
             Stage::LineFormat(parts) => {
                 for part in parts {
@@ -163,8 +167,10 @@ impl Selection {
             return refuse("a parser after `drop` or `keep`");
         }
         if parser.format == Format::Json {
-            let [is_object, is_wrapped_text] = build_object_regexes().map(Condition::Syntax);
-            self.add_error(JSON_ERROR, !is_object | is_wrapped_text);
+            self.add_error(
+                JSON_ERROR,
+                LabelSource::Computed(Origin::JsonError).test_presence(),
+            );
         }
         Ok(())
     }
@@ -238,56 +244,58 @@ impl Selection {
 
     /// Whether `label` exists regardless of any parser.
     fn is_reserved(&self, label: &str) -> bool {
-        label == LEVEL_LABEL || self.stream_labels.contains(label)
+        label == LEVEL_LABEL || self.stream_labels.contains_key(label)
     }
 
     /// What `label` stands for after the stages so far.
     pub(crate) fn find_source(&self, label: &str) -> Result<LabelSource> {
-        let absent = || LabelSource {
-            guard: Condition::FALSE,
-            ..LabelSource::from_field(label)
-        };
-        match label {
-            _ if label.starts_with("__") => refuse(format!("this use of the label `{label}`")),
-            _ if self.is_removed(label) => Ok(absent()),
-            _ if self.is_reserved(label) || self.list_parsers().next().is_none() => {
-                Ok(get_unparsed_source(label))
+        Ok(match label {
+            _ if label.starts_with("__") => {
+                return refuse(format!("this use of the label `{label}`"));
             }
-            _ => Ok(self.find_parsed_source(label)?.unwrap_or_else(absent)),
-        }
+            _ if self.is_removed(label) => LabelSource::Absent,
+            "service_name" => LabelSource::from_field("service"),
+            LEVEL_LABEL => LabelSource::Field {
+                name: "level".to_owned(),
+                default: UNKNOWN_LEVEL,
+            },
+            _ if self.is_reserved(label) || self.list_parsers().next().is_none() => {
+                LabelSource::from_field(self.get_field_name(label))
+            }
+            _ => self.find_parsed_source(label)?,
+        })
     }
 
-    fn find_parsed_source(&self, label: &str) -> Result<Option<LabelSource>> {
-        let name = (label.strip_suffix(PARSED_SUFFIX))
-            .filter(|name| self.is_reserved(name))
-            .unwrap_or(label);
-        let (mut found_field, mut parsers) = (None, Vec::new());
-        for parser in self.list_parsers() {
-            let mut extractions = parser.extractions.iter();
-            let (keys, field) = match extractions.find(|(extracted, _)| extracted == name) {
-                Some((_, path)) => (Keys::Path(path.clone()), path.join(".")),
-                None if !parser.extractions.is_empty() => continue,
-                // Its key may start with any symbol or with a digit, and the fields of those differ.
-                None if name.starts_with('_') => {
-                    return refuse(format!(
-                        "the parsed label `{name}`: name its key, as in `| json level=\"[\\\"@l\\\"]\"`"
-                    ));
-                }
-                None => (Keys::Label(name.to_owned()), name.to_owned()),
-            };
-            if *found_field.get_or_insert_with(|| field.clone()) != field {
+    /// The field of a label that no parser extracts.
+    fn get_field_name<'a>(&'a self, label: &'a str) -> &'a str {
+        self.stream_labels.get(label).map_or(label, String::as_str)
+    }
+
+    fn find_parsed_source(&self, label: &str) -> Result<LabelSource> {
+        let renamed = (label.strip_suffix(PARSED_SUFFIX)).filter(|name| self.is_reserved(name));
+        let names = Vec::from_iter([label].into_iter().chain(renamed).map(str::to_owned));
+        let mut parsers = Vec::new();
+        for mut parser in self.list_parsers().cloned() {
+            let extracts_all = parser.extractions.is_empty();
+            if extracts_all && label.starts_with('_') {
                 return refuse(format!(
-                    "two parsers that extract `{name}` from different keys"
+                    "the parsed label `{label}`: name its key, as in `| json level=\"[\\\"@l\\\"]\"`"
                 ));
             }
-            parsers.push((parser.format, keys));
+            parser.extractions.retain(|(name, _)| names.contains(name));
+            if (extracts_all || !parser.extractions.is_empty()) && !parsers.contains(&parser) {
+                parsers.push(parser);
+            }
         }
-        Ok(found_field.map(|field| LabelSource::from_parsers(&field, parsers)))
+        Ok(match parsers.is_empty() {
+            true => LabelSource::Absent,
+            false => LabelSource::Computed(Origin::Parsed { parsers, names }),
+        })
     }
 
     /// The names of all labels that tell series apart. `None` if a parser extracts unknown ones.
     pub(crate) fn list_series_labels(&self) -> Option<Vec<String>> {
-        let mut labels = self.stream_labels.clone();
+        let mut labels = BTreeSet::from_iter(self.stream_labels.keys().cloned());
         labels.insert(LEVEL_LABEL.to_owned());
         if let Some(Stage::Keep(kept)) =
             (self.stages.iter()).find(|stage| matches!(stage, Stage::Keep(_)))
@@ -296,31 +304,18 @@ impl Selection {
         }
         for parser in self.list_parsers() {
             parser.extractions.first()?;
-            labels.extend(
-                (parser.extractions.iter())
-                    .map(|(name, _)| self.name_parsed_label(name.into()).into_owned()),
-            );
+            labels
+                .extend((parser.extractions.iter()).map(|(name, _)| self.name_parsed_label(name)));
         }
         Some(labels.into_iter().collect())
     }
 
     /// The label for the key `name` of a line.
-    pub fn name_parsed_label<'a>(&self, name: Cow<'a, str>) -> Cow<'a, str> {
-        match self.is_reserved(&name) {
-            true => name + PARSED_SUFFIX,
-            false => name,
+    pub fn name_parsed_label(&self, name: &str) -> String {
+        match self.is_reserved(name) {
+            true => format!("{name}{PARSED_SUFFIX}"),
+            false => name.to_owned(),
         }
-    }
-}
-
-fn get_unparsed_source(label: &str) -> LabelSource {
-    match label {
-        "service_name" => LabelSource::from_field("service"),
-        LEVEL_LABEL => LabelSource {
-            default: UNKNOWN_LEVEL,
-            ..LabelSource::from_field("level")
-        },
-        _ => LabelSource::from_field(label),
     }
 }
 
@@ -338,8 +333,5 @@ fn test_line(patterns: &[TextPattern]) -> Result<Condition> {
             TextPattern::Regex(text) => compile_regex(text, false)?.as_str().to_owned(),
         });
     }
-    Ok(Condition::Regex(format!(
-        "~~{}",
-        quote_value(&regexes.join("|"))
-    )))
+    Ok(LabelSource::Computed(Origin::Line).test_regex(&regexes.join("|")))
 }

@@ -4,6 +4,8 @@ mod cursor;
 mod log_query;
 mod metric_query;
 
+pub use insitu_query::label::{Comparison, Format, Parser, Quantity};
+
 use crate::{Error, Result};
 use cursor::Cursor;
 use insitu_query::Micros;
@@ -49,19 +51,6 @@ pub enum Stage {
 }
 
 #[derive(Clone, Debug, PartialEq)]
-pub struct Parser {
-    pub format: Format,
-    /// Each label with the keys that lead to its value. Without any, every key is a label.
-    pub extractions: Vec<(String, Vec<String>)>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Format {
-    Json,
-    Logfmt,
-}
-
-#[derive(Clone, Debug, PartialEq)]
 pub enum TemplatePart {
     Text(String),
     Label(String),
@@ -80,35 +69,6 @@ pub enum LabelFilter {
     },
     And(Vec<LabelFilter>),
     Or(Vec<LabelFilter>),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Quantity {
-    Number,
-    Duration,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Comparison {
-    Equal,
-    NotEqual,
-    Greater,
-    GreaterOrEqual,
-    Less,
-    LessOrEqual,
-}
-
-impl Comparison {
-    pub(crate) fn compare(self, left: f64, right: f64) -> bool {
-        match self {
-            Comparison::Equal => left == right,
-            Comparison::NotEqual => left != right,
-            Comparison::Greater => left > right,
-            Comparison::GreaterOrEqual => left >= right,
-            Comparison::Less => left < right,
-            Comparison::LessOrEqual => left <= right,
-        }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq)]

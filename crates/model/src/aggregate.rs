@@ -35,6 +35,8 @@ use std::hash::BuildHasher;
 
 /// The limit on one aggregate's memory. It holds about 100,000 short groups without percentiles.
 pub const MAX_AGGREGATE_BYTES: usize = 8 << 20;
+/// The start of the reason of a result whose aggregate has reached that limit.
+pub const CAPPED_REASON: &str = "too many groups";
 /// A longer field value is grouped by its first bytes and a hash of all.
 pub const MAX_GROUP_VALUE_BYTES: usize = 1_024;
 /// The hash table's and the allocator's share of a cell.

@@ -12,6 +12,7 @@ use insitu_join::outlines::OutlineSpec;
 use insitu_model::causes::Analysis;
 use insitu_model::request::{Operation, Request};
 use insitu_query::filter::{Target, Test};
+use insitu_query::label::LABEL_PREFIX;
 use insitu_query::syntax::{parse_filter, parse_pattern};
 
 pub type FeatureLevel = u32;
@@ -22,6 +23,8 @@ pub const FEATURE_LEVEL: FeatureLevel = 4;
 pub const QUERY_AGE_LEVEL: FeatureLevel = 4;
 /// From this level on, a node applies the filters on the groups of traces.
 const GROUP_FILTER_LEVEL: FeatureLevel = 4;
+/// From this level on, a node computes an [`insitu_query::label::Label`].
+const LOKI_LABEL_LEVEL: FeatureLevel = 4;
 /// From this level on, an owner knows the step of undecided IDs.
 pub const CANDIDATE_LEVEL: FeatureLevel = 3;
 /// From this level on, a node keeps cursors for a follower.
@@ -47,6 +50,7 @@ pub const BASE_LEVEL: FeatureLevel = 2;
 pub fn get_required_level(request: &Request) -> FeatureLevel {
     let has_share = (request.operation.get_aggregate()).is_some_and(|spec| spec.share.is_some());
     let level = match request.options.follow {
+        _ if has_loki_label(request) => LOKI_LABEL_LEVEL,
         Some(_) => CURSOR_LEVEL,
         None if !request.options.group_filters.is_empty() => GROUP_FILTER_LEVEL,
         None if asks_about_calls(request) => CALLS_LEVEL,
@@ -67,6 +71,25 @@ fn asks_about_calls(request: &Request) -> bool {
         sequences.iter().any(|sequence| !sequence.is_plain())
             || OutlineSpec::new(&pattern, request).covers_all_matches()
     })
+}
+
+fn has_loki_label(request: &Request) -> bool {
+    let (Operation::Search { filter, .. } | Operation::Stats { filter, .. }) = &request.operation
+    else {
+        return false;
+    };
+    let tests_label = |text: &String| {
+        text.contains(LABEL_PREFIX)
+            && parse_filter(text).is_ok_and(|filter| {
+                (filter.get_predicates().iter()).any(|it| matches!(it.target, Target::Label(_)))
+            })
+    };
+    let is_label = |name: &String| Target::from_label_name(name).is_some();
+    tests_label(filter)
+        || request.operation.get_group_names().iter().any(is_label)
+        || (request.operation.get_aggregate()).is_some_and(|spec| {
+            spec.share.iter().any(tests_label) || spec.value.iter().any(is_label)
+        })
 }
 
 fn has_verbatim_regex(request: &Request) -> bool {

@@ -24,6 +24,7 @@ pub use text::{Equals, Phrase, RequiredWord, WordKind};
 use crate::lazy_regex::LazyRegex;
 use crate::names::is_within_name;
 use crate::number::describe_ambiguous_numbers;
+use bumpalo::Bump;
 use insitu_formats::{Event, fingerprint_trace_id, normalize_trace_id};
 
 #[derive(Clone, Debug)]
@@ -149,6 +150,8 @@ impl Predicate {
             (_, Test::LoggedMessage(regex)) => logged_message::test_logged_message(event, regex),
             (_, Test::VerbatimRegex(regex)) => regex.is_match(line::get_raw_text(event)),
             (Target::Raw, test) => line::test_line(event, |line| test.matches(line)),
+            (Target::Label(label), test) => (label.find_value(event, source, &Bump::new()))
+                .is_some_and(|value| test.matches(value.as_bytes())),
             (Target::Named(name), Test::Present) => {
                 event.fields().any(|field| is_within_name(field.name, name))
                     || self.target.get_source_value(source).is_some()

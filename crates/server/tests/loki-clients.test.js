@@ -195,8 +195,8 @@ test("in free text, a logfmt value keeps its punctuation", async () => {
   assert.deepEqual(await findPairs('code!="7"'), ["7]"]);
 });
 
-test("known issue: a regex does not see the punctuation of a logfmt value", async () => {
-  assert.notDeepEqual(await findPairs('code=~"7"'), ["7"]);
+test("a regex sees the punctuation of a logfmt value", async () => {
+  assert.deepEqual(await findPairs('code=~"7"'), ["7"]);
 });
 
 test("Perses's client reads lines, series and labels", async () => {

@@ -21,6 +21,16 @@ pub fn add_entry<'a>(record: &mut Record<'a>, mut text: &'a [u8]) {
     record.add_column(text);
 }
 
+/// The `MESSAGE` of the entry `text`.
+pub fn find_message(mut text: &[u8]) -> Option<&[u8]> {
+    loop {
+        match split_field(text)? {
+            (b"MESSAGE", value, _) => return Some(value),
+            (_, _, rest) => text = rest.get(1..)?,
+        }
+    }
+}
+
 /// The queue of the entry in `record`, in either format. `None` if the entry names no transport.
 #[inline(never)]
 pub fn find_queue(record: &Record<'_>) -> Option<JournalQueue> {

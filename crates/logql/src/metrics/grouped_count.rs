@@ -1,53 +1,129 @@
-//! The aggregate requests that group a selection's events by labels.
-//!
-//! An agent groups by a field, also for an event in which a parser would not find it. So the first request also counts
-//! such events as its share. Only if there are any, further requests count the events with each set of parsed labels.
+//! The aggregate request that groups a selection's events by labels.
 
 use super::Labels;
 use crate::selection::condition::Condition;
 use crate::selection::label_source::LabelSource;
+use crate::syntax::Quantity;
 use crate::{Error, Result, Selection, refuse};
 use insitu_model::aggregate::{AggregateSpec, GroupBy, Row};
 use insitu_model::request::Operation;
+use insitu_query::Micros;
+use insitu_query::label::{Conversion, Label};
+use insitu_query::time::Window;
 
-/// The further requests are 2 to the power of this.
-const MAX_SPLIT_LABELS: usize = 3;
+/// The buckets of each group, in no order.
+pub type GroupedRows = foldhash::HashMap<Labels, Vec<Bucket>>;
 
-/// The rows of each group, in no order.
-pub type GroupedRows = foldhash::HashMap<Labels, Vec<Row>>;
+/// The most requests that replace one whose groups and buckets exceed the size of an aggregate.
+const MAX_PART_COUNT: usize = 32;
+
+/// What a sample needs of a [`Row`]. The numbers are `NaN` without `unwrap`.
+#[derive(Clone, Copy, Debug)]
+pub struct Bucket {
+    /// [`Micros::MIN`] if the request has one bucket.
+    pub(super) time: Micros,
+    pub(super) count: u64,
+    pub(super) sum: f64,
+    pub(super) min: f64,
+    pub(super) max: f64,
+}
+
+/// The rows of one request.
+#[derive(Default)]
+pub struct CountRows {
+    /// By the values of the request's fields.
+    groups: foldhash::HashMap<Vec<Option<String>>, Vec<Bucket>>,
+    has_error: bool,
+    has_several_numbers: bool,
+    /// Some events have no finite number in a row that has others.
+    lacks_numbers: bool,
+}
+
+impl CountRows {
+    pub fn add_row(&mut self, row: &Row) {
+        self.has_error |= row.share_count > Some(0);
+        self.has_several_numbers |= row.value.is_some_and(|value| value.count > row.count);
+        self.lacks_numbers |= row.value.is_some_and(|value| value.count < row.count);
+        let [sum, min, max] = (row.value).map_or([f64::NAN; 3], |it| [it.sum, it.min, it.max]);
+        let bucket = Bucket {
+            time: row.time.unwrap_or(Micros::MIN),
+            count: row.count,
+            sum,
+            min,
+            max,
+        };
+        match self.groups.get_mut(&row.group) {
+            _ if row.count == 0 => {}
+            Some(buckets) => buckets.push(bucket),
+            None => _ = self.groups.insert(row.group.clone(), vec![bucket]),
+        }
+    }
+
+    /// In bytes, with the labels that the values become.
+    pub fn measure_size(&self) -> usize {
+        const LABEL_BYTES: usize = 128;
+        let measure_value = |value: &Option<String>| value.as_ref().map_or(0, String::len);
+        let measure_group = |(values, buckets): (&Vec<_>, &Vec<Bucket>)| {
+            let value_bytes: usize = values.iter().map(measure_value).sum();
+            value_bytes + LABEL_BYTES * (values.len() + 1) + size_of_val(buckets.as_slice())
+        };
+        self.groups.iter().map(measure_group).sum()
+    }
+}
 
 #[derive(Clone, Debug)]
 pub struct GroupedCount {
     filter: Condition,
+    /// The request counts the events that pass this as its share.
     has_error: Condition,
-    labels: Vec<(String, LabelSource)>,
+    /// Each label with the name of its field and its default value.
+    labels: Vec<(String, String, &'static str)>,
+    /// An aggregate sums only finite numbers, so the others are groups of this field.
+    non_finite_field: Option<String>,
     /// Without groups or a share.
     spec: AggregateSpec,
     allows_several_values: bool,
+    /// A query with more groups is refused.
+    pub(super) max_group_count: usize,
 }
 
 impl GroupedCount {
-    /// `spec` has the buckets and the summed field.
+    /// `spec` has the buckets.
     pub fn new(
         selection: &Selection,
         labels: &[String],
         spec: AggregateSpec,
     ) -> Result<GroupedCount> {
         let filter = selection.filter.clone().simplify();
-        let mut sources = Vec::new();
+        let mut fields = Vec::new();
         for label in labels {
-            let mut source = selection.find_source(label)?;
-            source.guard = source.guard.assume(&filter);
-            sources.push((label.clone(), source));
+            let source = selection.find_source(label)?;
+            let field = source.format_name(Conversion::Text);
+            fields.extend(field.map(|field| (label.clone(), field, source.get_default())));
         }
-        sources.retain(|(_, source)| source.guard != Condition::FALSE);
         Ok(GroupedCount {
             has_error: selection.test_conversion_errors().assume(&filter),
             filter,
-            labels: sources,
+            labels: fields,
+            non_finite_field: None,
             spec,
             allows_several_values: false,
+            max_group_count: usize::MAX,
         })
+    }
+
+    /// Also sums a label. A duration counts in nanoseconds.
+    pub(super) fn with_summand(mut self, summand: Option<(LabelSource, Quantity)>) -> GroupedCount {
+        self.spec.value = summand.and_then(|(source, quantity)| match (&source, quantity) {
+            // The index has the sums of a field's numbers.
+            (LabelSource::Field { name, .. }, Quantity::Number) => Some(name.clone()),
+            _ => {
+                self.non_finite_field = (source.format_name(Conversion::NonFinite))
+                    .filter(|_| quantity == Quantity::Number);
+                source.format_name(Conversion::Finite(quantity))
+            }
+        });
+        self
     }
 
     /// For a list of values, where it does no harm that an event with an array is in several groups.
@@ -57,27 +133,43 @@ impl GroupedCount {
         self
     }
 
+    /// The parts of `window` to count instead, if the aggregate of `rows` has dropped groups. Empty if it has one bucket,
+    /// or more groups than `max_group_count`.
+    pub fn split_window(&self, window: Window, rows: &CountRows) -> Vec<Window> {
+        let Some(step) = self.spec.step else {
+            return Vec::new();
+        };
+        let bucket_count = ((window.until - window.since) / step) as usize;
+        if bucket_count < 2 || rows.groups.len() > self.max_group_count {
+            return Vec::new();
+        }
+        let row_count: usize = rows.groups.values().map(Vec::len).sum();
+        let part_count = (rows.groups.len() * bucket_count).div_ceil(row_count.max(1));
+        let length = step * bucket_count.div_ceil(part_count.clamp(2, MAX_PART_COUNT)) as Micros;
+        let starts = (window.since..window.until).step_by(length as usize);
+        Vec::from_iter(starts.map(|since| Window {
+            since,
+            until: window.until.min(since + length),
+        }))
+    }
+
     fn list_fields(&self) -> Vec<String> {
-        let mut fields = Vec::from_iter(self.labels.iter().map(|(_, source)| source.field.clone()));
+        let fields = self.labels.iter().map(|(_, field, _)| field);
+        let mut fields = Vec::from_iter(fields.chain(&self.non_finite_field).cloned());
         fields.sort_unstable();
         fields.dedup();
         fields
     }
 
     pub fn build_operation(&self) -> Result<Operation> {
-        let has_unparsed_field = |(_, source): &(String, LabelSource)| {
-            source.test_field_presence() & !source.guard.clone()
-        };
-        let share =
-            Condition::any(self.labels.iter().map(has_unparsed_field)) | self.has_error.clone();
         let fields = self.list_fields();
         let aggregate = AggregateSpec {
             by: match fields.is_empty() {
                 true => GroupBy::Nothing,
                 false => GroupBy::Fields(fields),
             },
-            share: (share != Condition::FALSE)
-                .then(|| share.format_filter())
+            share: (self.has_error != Condition::FALSE)
+                .then(|| self.has_error.format_filter())
                 .transpose()?,
             ..self.spec.clone()
         };
@@ -87,84 +179,47 @@ impl GroupedCount {
         })
     }
 
-    /// Adds the `rows` of this count's request, which matched `total` events, to `groups`. If they cannot answer, it
-    /// returns the counts that replace this one.
-    pub fn add_rows(
-        &self,
-        rows: Vec<Row>,
-        total: u64,
-        groups: &mut GroupedRows,
-    ) -> Result<Vec<GroupedCount>> {
-        if rows.iter().any(|row| row.share_count > Some(0)) {
-            return self.split_by_presence();
-        }
-        let fields = self.list_fields();
-        let has_several_numbers =
-            |row: &Row| row.value.is_some_and(|value| value.count > row.count);
-        let has_several_groups = rows.iter().map(|row| row.count).sum::<u64>() > total;
-        if has_several_groups && !self.allows_several_values || rows.iter().any(has_several_numbers)
-        {
-            let names = Vec::from_iter(
-                fields
-                    .iter()
-                    .chain(&self.spec.value)
-                    .map(|name| name.trim_start_matches('.')),
-            );
-            return refuse(format!(
-                "a label with several values, which some lines have in one of: {}",
-                names.join(", ")
-            ));
-        }
-        let mut by_values = foldhash::HashMap::<_, Vec<Row>>::default();
-        for mut row in rows.into_iter().filter(|row| row.count > 0) {
-            by_values
-                .entry(std::mem::take(&mut row.group))
-                .or_default()
-                .push(row);
-        }
-        for (values, rows) in by_values {
-            let labels = self.labels.iter().filter_map(|(label, source)| {
-                let value = values.get(fields.binary_search(&source.field).ok()?)?;
-                let value = value.as_deref().unwrap_or(source.default);
-                (!value.is_empty()).then(|| (label.clone(), value.to_owned()))
-            });
-            groups.entry(labels.collect()).or_default().extend(rows);
-        }
-        Ok(Vec::new())
-    }
-
-    /// One count for each subset of the parsed labels, of the events that have exactly those.
-    fn split_by_presence(&self) -> Result<Vec<GroupedCount>> {
-        let (unparsed, parsed): (Vec<_>, Vec<_>) =
-            (self.labels.iter().cloned()).partition(|(_, source)| source.guard == Condition::TRUE);
-        if parsed.is_empty() {
+    /// Adds the `rows` of a request, which matched `total` events, to `groups`.
+    pub fn add_rows(&self, rows: CountRows, total: u64, groups: &mut GroupedRows) -> Result<()> {
+        if rows.has_error {
             return Err(Error::Invalid(
                 "pipeline error: some lines have a label that a comparison or `unwrap` cannot convert. \
                  Add `| __error__=\"\"` after it to skip them"
                     .into(),
             ));
         }
-        if parsed.len() > MAX_SPLIT_LABELS {
+        let fields = self.list_fields();
+        let counts = rows.groups.values().flatten().map(|bucket| bucket.count);
+        let has_several_groups = counts.sum::<u64>() > total;
+        if has_several_groups && !self.allows_several_values || rows.has_several_numbers {
+            let names = fields.iter().chain(&self.spec.value);
+            let names = names.filter(|name| Label::parse_name(name).is_none());
             return refuse(format!(
-                "over {MAX_SPLIT_LABELS} parsed labels in `by` for lines of several formats"
+                "a label with several values, which some lines have in one of: {}",
+                Vec::from_iter(names.map(String::as_str)).join(", ")
             ));
         }
-        let build_subset = |subset: usize| {
-            let mut count = GroupedCount {
-                labels: unparsed.clone(),
-                ..self.clone()
-            };
-            for (index, (label, source)) in parsed.iter().enumerate() {
-                let is_present = subset >> index & 1 == 1;
-                count.filter = count.filter & source.guard.clone().negate_if(!is_present);
-                if is_present {
-                    count
-                        .labels
-                        .push((label.clone(), LabelSource::from_field(&source.field)));
+        for (values, mut buckets) in rows.groups {
+            let find_value = |field| values.get(fields.binary_search(field).ok()?)?.as_deref();
+            let non_finite_number =
+                (self.non_finite_field.as_ref()).and_then(|field| find_value(field)?.parse().ok());
+            if let Some(number) = non_finite_number {
+                for bucket in &mut buckets {
+                    [bucket.sum, bucket.min, bucket.max] = [number; 3];
                 }
+            } else if let Some(name) = &self.spec.value
+                && (rows.lacks_numbers || buckets.iter().any(|bucket| bucket.sum.is_nan()))
+            {
+                return refuse(format!(
+                    "`unwrap` of the field `{name}`, which is `NaN` or infinite in some lines: add a parser before it"
+                ));
             }
-            count
-        };
-        Ok((0..1 << parsed.len()).map(build_subset).collect())
+            let labels = self.labels.iter().filter_map(|(label, field, default)| {
+                let value = find_value(field).unwrap_or(default);
+                (!value.is_empty()).then(|| (label.clone(), value.to_owned()))
+            });
+            groups.entry(labels.collect()).or_default().extend(buckets);
+        }
+        Ok(())
     }
 }

@@ -3,12 +3,11 @@
 //! The request's buckets are as wide as the greatest common divisor of the range and the step, and start a microsecond
 //! after such a bound. So each sample merges whole buckets.
 
-use super::{GroupedCount, GroupedRows, Matrix, Times};
+use super::{Bucket, GroupedCount, GroupedRows, Matrix, Times};
 use crate::syntax::{Grouping, Quantity, RangeAggregation, RangeFunction};
 use crate::{Result, Selection, StreamLabels, refuse};
-use insitu_model::aggregate::{AggregateSpec, Row};
+use insitu_model::aggregate::AggregateSpec;
 use insitu_query::Micros;
-use insitu_query::filter::Target;
 use insitu_query::time::{SECOND, Window, format_duration};
 
 /// About as many as one aggregate holds.
@@ -22,8 +21,8 @@ pub struct RangePlan {
     function: RangeFunction,
     range: Micros,
     times: Times,
-    /// Converts the agents' numbers into the unwrapped ones. `None` without `unwrap`.
-    value_scale: Option<f64>,
+    /// The agents' number for an unwrapped 1. `None` without `unwrap`.
+    value_unit: Option<f64>,
 }
 
 impl RangePlan {
@@ -51,37 +50,39 @@ impl RangePlan {
             spec.shift_buckets(-window.since);
         }
         let mut selection = Selection::new(&aggregation.query, labels)?;
-        let mut value_scale = None;
+        let mut summand = None;
         if let Some(unwrap) = &aggregation.unwrap {
             let source = selection.find_source(&unwrap.label)?;
-            if !matches!(Target::from_name(&source.field), Target::Named(_)) {
+            if !source.is_convertible() {
                 return refuse(format!("`unwrap` of `{}`", unwrap.label));
             }
-            selection.add_condition(source.test_presence());
+            selection.add_condition(source.test_non_empty());
             selection.add_error(
                 "SampleExtractionErr",
                 source.test_conversion_error(unwrap.quantity),
             );
             (unwrap.filters.iter()).try_for_each(|filter| selection.add_label_filter(filter))?;
-            spec.value = Some(source.field);
-            value_scale = Some(match unwrap.quantity {
-                Quantity::Number => 1.0,
-                Quantity::Duration => spec.get_duration_unit() / 1e9,
-            });
+            summand = Some((source, unwrap.quantity));
         }
+        let value_unit = summand.as_ref().map(|(_, quantity)| match quantity {
+            Quantity::Number => 1.0,
+            Quantity::Duration => 1e9,
+        });
         let labels = list_labels(aggregation, &selection)?;
+        let mut count = GroupedCount::new(&selection, &labels, spec)?.with_summand(summand);
+        count.max_group_count = MAX_SAMPLE_COUNT / times.count;
         Ok(RangePlan {
-            count: GroupedCount::new(&selection, &labels, spec)?,
+            count,
             window,
             function: aggregation.function,
             range,
             times,
-            value_scale,
+            value_unit,
         })
     }
 
     pub(super) fn build_matrix(&self, groups: &GroupedRows) -> Result<Matrix> {
-        if groups.len() * self.times.count > MAX_SAMPLE_COUNT {
+        if groups.len() > self.count.max_group_count {
             return refuse(format!(
                 "over {MAX_SAMPLE_COUNT} samples: the query has {} series of {} steps",
                 groups.len(),
@@ -95,17 +96,15 @@ impl RangePlan {
             .collect())
     }
 
-    fn compute_samples(&self, rows: &[Row]) -> Vec<Option<f64>> {
-        let mut buckets = Vec::from_iter(rows.iter().filter_map(|row| {
-            let totals = match self.value_scale {
-                None => (row.count, row.count as f64),
-                Some(_) => row.value.map(|value| match self.function {
-                    RangeFunction::Min => (value.count, value.min),
-                    RangeFunction::Max => (value.count, value.max),
-                    _ => (value.count, value.sum),
-                })?,
+    fn compute_samples(&self, rows: &[Bucket]) -> Vec<Option<f64>> {
+        let mut buckets = Vec::from_iter(rows.iter().map(|row| {
+            let value = match (self.value_unit, self.function) {
+                (None, _) => row.count as f64,
+                (_, RangeFunction::Min) => row.min,
+                (_, RangeFunction::Max) => row.max,
+                _ => row.sum,
             };
-            Some((row.time.unwrap_or(self.window.since), totals))
+            (row.time.max(self.window.since), (row.count, value))
         }));
         buckets.sort_unstable_by_key(|(time, _)| *time);
         let merge = |left: Totals, right: Totals| {
@@ -134,7 +133,7 @@ impl RangePlan {
                 removed_count += 1;
             }
             let (count, value) = queue.merge_all(merge)?;
-            let value = value * self.value_scale.unwrap_or(1.0);
+            let value = value / self.value_unit.unwrap_or(1.0);
             Some(match self.function {
                 RangeFunction::Rate => value / (self.range as f64 / SECOND as f64),
                 RangeFunction::Average => value / count as f64,

@@ -1,7 +1,7 @@
 //! Filters in insitu's syntax, with constants folded. A filter has few regexes, so known ones are not repeated.
 
 use crate::{Result, refuse};
-use insitu_query::syntax::{MAX_QUERY_BYTES, MAX_REGEX_COUNT, quote_value};
+use insitu_query::syntax::{MAX_QUERY_BYTES, MAX_REGEX_COUNT};
 use std::fmt::{self, Display, Formatter};
 use std::ops::{BitAnd, BitOr, Not};
 
@@ -11,8 +11,6 @@ pub(crate) enum Condition {
     Test(String),
     /// Likewise, with a regex.
     Regex(String),
-    /// A regex on the line's bytes that says whether a parser finds something. The index never decides it.
-    Syntax(String),
     Not(Box<Condition>),
     And(Vec<Condition>),
     Or(Vec<Condition>),
@@ -35,7 +33,7 @@ impl Condition {
         let replace = |operand: Condition| operand.replace(target, value);
         match self {
             _ if self == *target => value.into(),
-            Condition::Test(_) | Condition::Regex(_) | Condition::Syntax(_) => self,
+            Condition::Test(_) | Condition::Regex(_) => self,
             Condition::Not(operand) => !replace(*operand),
             Condition::And(operands) => Condition::all(operands.into_iter().map(replace)),
             Condition::Or(operands) => Condition::any(operands.into_iter().map(replace)),
@@ -73,7 +71,7 @@ impl Condition {
     fn count_regexes(&self) -> usize {
         match self {
             Condition::Test(_) => 0,
-            Condition::Regex(_) | Condition::Syntax(_) => 1,
+            Condition::Regex(_) => 1,
             Condition::Not(operand) => operand.count_regexes(),
             Condition::And(operands) | Condition::Or(operands) => {
                 operands.iter().map(Condition::count_regexes).sum()
@@ -82,7 +80,7 @@ impl Condition {
     }
 
     /// The conditions that all hold.
-    pub fn into_conjuncts(self) -> Vec<Condition> {
+    fn into_conjuncts(self) -> Vec<Condition> {
         match self {
             Condition::And(operands) => operands,
             operand => vec![operand],
@@ -117,9 +115,7 @@ impl Not for Condition {
 
     fn not(self) -> Condition {
         match self {
-            Condition::Test(_) | Condition::Regex(_) | Condition::Syntax(_) => {
-                Condition::Not(Box::new(self))
-            }
+            Condition::Test(_) | Condition::Regex(_) => Condition::Not(Box::new(self)),
             Condition::Not(operand) => *operand,
             Condition::And(operands) => Condition::any(operands.into_iter().map(Not::not)),
             Condition::Or(operands) => Condition::all(operands.into_iter().map(Not::not)),
@@ -176,11 +172,6 @@ impl Display for Condition {
         };
         match self {
             Condition::Test(text) | Condition::Regex(text) => formatter.write_str(text),
-            // Agents first search whole blocks for a regex without its anchors, which takes these far past each line's
-            // end. They skip that for a regex that matches an empty text, as no event does.
-            Condition::Syntax(regex) => {
-                write!(formatter, "~~{}", quote_value(&format!(r"{regex}|\A\z")))
-            }
             Condition::Not(operand) => write!(formatter, "not {operand}"),
             Condition::And(operands) if operands.is_empty() => formatter.write_str("*"),
             Condition::Or(operands) if operands.is_empty() => formatter.write_str("not *"),

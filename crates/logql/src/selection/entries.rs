@@ -2,11 +2,12 @@
 
 use super::label_source::UNKNOWN_LEVEL;
 use super::{BUILT_IN_LABELS, ERROR_LABEL, JSON_ERROR, LEVEL_LABEL, Selection};
-use crate::parsers::{copy_labels, extract_labels};
 use crate::syntax::{Stage, TemplatePart};
 use insitu_model::record::Line;
+use insitu_query::label::{Bump, read_line};
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
 
 pub type LineLabels<'a> = BTreeMap<Cow<'a, str>, Cow<'a, str>>;
 
@@ -40,21 +41,32 @@ fn measure_labels(labels: &LineLabels<'_>) -> usize {
         .sum()
 }
 
+/// `text`, which borrows `bytes` if it lies in them.
+fn borrow_or_copy<'a>(text: &str, bytes: &'a [u8]) -> Cow<'a, str> {
+    let start = text.as_ptr().addr().wrapping_sub(bytes.as_ptr().addr());
+    let slice = bytes.get(start..).and_then(|rest| rest.get(..text.len()));
+    (slice.and_then(|slice| str::from_utf8(slice).ok()))
+        .map_or_else(|| text.to_owned().into(), Cow::Borrowed)
+}
+
 impl Selection {
     /// The fields that [`Selection::build_entry`] needs in [`Line::columns`].
     pub fn list_columns(&self) -> Vec<String> {
-        let labels = self.stream_labels.union(&self.metadata_labels);
-        let is_in_line = |label: &str| label == LEVEL_LABEL || BUILT_IN_LABELS.contains(&label);
-        labels.filter(|label| !is_in_line(label)).cloned().collect()
+        let fields = self.list_column_labels().map(|it| self.get_field_name(it));
+        Vec::from_iter(BTreeSet::from_iter(fields).into_iter().map(str::to_owned))
+    }
+
+    fn list_column_labels(&self) -> impl Iterator<Item = &str> {
+        let labels = self.stream_labels.keys().chain(&self.metadata_labels);
+        (labels.map(String::as_str))
+            .filter(|label| *label != LEVEL_LABEL && !BUILT_IN_LABELS.contains(label))
     }
 
     pub fn build_entry<'a>(&'a self, line: &'a Line) -> Result<Entry<'a>, EntryTooLarge> {
         let content = &line.content;
-        let bytes = content.get_text();
-        let bytes = bytes.strip_suffix(b"\r").unwrap_or(bytes);
-        // The lossy conversion validates several times more slowly.
-        let mut text =
-            str::from_utf8(bytes).map_or_else(|_| String::from_utf8_lossy(bytes), Cow::Borrowed);
+        let (bytes, arena) = (content.get_text(), Bump::new());
+        let output = read_line(bytes, &arena);
+        let mut text = borrow_or_copy(output, bytes);
         let has_metadata = self.list_parsers().next().is_none();
         let level = line.level.map_or(UNKNOWN_LEVEL, |level| level.as_str());
         let own_labels = [
@@ -65,8 +77,10 @@ impl Selection {
             ("span_id", content.get_span_id().filter(|_| has_metadata)),
             ("trace_id", content.get_trace_id().filter(|_| has_metadata)),
         ];
-        let columns = (line.columns.iter())
-            .map(|(name, values)| (name.as_str(), values.first().map(String::as_str)));
+        let columns = self.list_column_labels().map(|label| {
+            let values = line.columns.get(self.get_field_name(label));
+            (label, values.and_then(|it| it.first()).map(String::as_str))
+        });
         let mut labels = LineLabels::new();
         for (name, value) in own_labels.into_iter().chain(columns) {
             labels.extend(value.map(|value| (name.into(), value.into())));
@@ -79,15 +93,23 @@ impl Selection {
         for stage in &self.stages {
             match stage {
                 Stage::Parser(parser) => {
-                    let parsed = match &text {
-                        Cow::Borrowed(text) => extract_labels(parser, text),
-                        Cow::Owned(text) => extract_labels(parser, text).map(copy_labels),
-                    };
-                    let failure = || vec![(ERROR_LABEL.into(), JSON_ERROR.into())];
-                    for (name, value) in parsed.unwrap_or_else(failure) {
-                        labels.entry(self.name_parsed_label(name)).or_insert(value);
+                    let mut byte_count = measure_labels(&labels);
+                    let is_valid = parser.visit_labels(output, &arena, |name, value| {
+                        let name = self.name_parsed_label(name);
+                        if name != ERROR_LABEL && !labels.contains_key(name.as_str()) {
+                            let value = borrow_or_copy(value.decode(&arena), bytes);
+                            byte_count += name.len() + value.len();
+                            labels.insert(name.into(), value);
+                        }
+                        match byte_count <= max_bytes {
+                            true => ControlFlow::Continue(()),
+                            false => ControlFlow::Break(()),
+                        }
+                    });
+                    check_size(byte_count)?;
+                    if !is_valid {
+                        labels.insert(ERROR_LABEL.into(), JSON_ERROR.into());
                     }
-                    check_size(measure_labels(&labels))?;
                 }
                 Stage::LineFormat(parts) => {
                     let pieces = parts.iter().map(|part| match part {

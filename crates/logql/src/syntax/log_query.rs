@@ -214,7 +214,8 @@ fn parse_label_operand(cursor: &mut Cursor<'_>) -> Result<LabelFilter> {
     };
     *cursor = after_label;
     let text = cursor.read_quantity();
-    let (quantity, bound) = match (Number::parse(text.as_bytes()), parse_nanoseconds(text)) {
+    let duration = parse_nanoseconds(text).or_else(|| Quantity::Duration.parse(text));
+    let (quantity, bound) = match (Number::parse(text.as_bytes()), duration) {
         (Some(number), _) => (Quantity::Number, number.to_f64()),
         (_, Some(nanoseconds)) => (Quantity::Duration, nanoseconds),
         _ if text.ends_with(['b', 'B']) => return refuse(format!("bytes such as `{text}`")),

@@ -9,6 +9,7 @@ impl Display for Target {
         formatter.write_str(match self {
             Target::Named(name) => name,
             Target::Extracted(field) => &field.name,
+            Target::Label(label) => label.get_display_name(),
             _ => (CANONICAL_FIELDS.iter())
                 .find(|(_, target)| target == self)
                 .map_or("", |(name, _)| name),

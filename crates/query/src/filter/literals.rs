@@ -62,7 +62,7 @@ fn get_predicate_literals(
             | Target::RequestId
             | Target::Node
             | Target::Path
-    );
+    ) || matches!(target, Target::Label(label) if !label.is_logged_text());
     if is_rewritten
         || target
             .get_source_value(source)

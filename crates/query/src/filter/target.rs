@@ -2,7 +2,9 @@
 
 use crate::extract::ExtractedField;
 use crate::ids::IdKinds;
+use crate::label::{Label, Origin};
 use crate::names::{find_label, is_same_name, starts_with_name};
+use bumpalo::Bump;
 use insitu_formats::{Event, Role};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -33,6 +35,9 @@ pub enum Target {
     /// count beside the source's.
     Named(String),
     Extracted(Arc<ExtractedField>),
+    /// Its value need not be a slice of the event, so only [`Label::find_value`] has it. Only predicates and
+    /// aggregates have this target.
+    Label(Arc<Label>),
 }
 
 /// The fields that every event of one file has, unless the event has its own.
@@ -79,6 +84,11 @@ impl Target {
         }
     }
 
+    /// The target of `name`, if that is from [`Label::format_name`].
+    pub fn from_label_name(name: &str) -> Option<Target> {
+        Label::parse_name(name).map(|label| Target::Label(label.into()))
+    }
+
     /// The value for an event that has none of its own.
     pub fn get_source_value<'a>(&self, source: &'a SourceFields) -> Option<&'a [u8]> {
         match self {
@@ -95,6 +105,9 @@ impl Target {
         match self {
             Target::Named(name) => starts_with_name(name, POD_LABELS_NAME.as_bytes()),
             Target::Extracted(field) => field.logged.is_pod_label(),
+            Target::Label(label) => {
+                matches!(&label.0, Origin::Field(name) if Target::from_name(name).is_pod_label())
+            }
             _ => false,
         }
     }
@@ -164,11 +177,19 @@ impl Target {
             }
             Target::SpanId => event.span_id,
             Target::ParentSpanId => event.parent_span_id,
-            Target::Node | Target::Path => None,
+            Target::Node | Target::Path | Target::Label(_) => None,
         };
         own_value
             .or_else(|| self.get_source_value(source))
             .filter(|value| accept(value))
+    }
+
+    /// Whether the target has a value in `event`.
+    pub fn has_value(&self, event: &Event<'_>, source: &SourceFields) -> bool {
+        match self {
+            Target::Label(label) => label.find_value(event, source, &Bump::new()).is_some(),
+            _ => self.get_value(event, source).is_some(),
+        }
     }
 
     /// The first value of the target.

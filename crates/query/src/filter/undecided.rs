@@ -2,6 +2,7 @@
 //! event has several readings.
 
 use super::{Equals, Filter, Predicate, SourceFields, Target, Test};
+use crate::label::Origin;
 use crate::names::{is_same_name, is_within_name, starts_with_name};
 use insitu_formats::limits::{MAX_ARRAY_FIELD_COUNT, MAX_FIELD_COUNT};
 use insitu_formats::{Aspects, Event};
@@ -28,6 +29,7 @@ impl Target {
                 | Target::Message
                 | Target::Named(_)
                 | Target::Extracted(_)
+                | Target::Label(_)
         )
     }
 
@@ -37,6 +39,7 @@ impl Target {
             _ if !event.has_excess_fields() => return false,
             Target::Named(name) => name,
             Target::Extracted(field) => return field.logged.may_have_excess_values(event),
+            Target::Label(label) if let Origin::Field(name) = &label.0 => name,
             Target::TraceId => return !event.more_trace_ids.is_empty(),
             _ => return false,
         };

@@ -197,7 +197,8 @@ fn parse_field(cursor: &mut Cursor<'_>) -> Parsed<Option<(Target, &'static str, 
         return Ok(None);
     };
     cursor.advance(rest.len() - tail.len() + spelling.len());
-    Ok(Some((Target::from_name(&name), spelling, relation)))
+    let target = Target::from_label_name(&name).unwrap_or_else(|| Target::from_name(&name));
+    Ok(Some((target, spelling, relation)))
 }
 
 /// Whether an IPv6 address or network is next, whose first group could pass for a field name.

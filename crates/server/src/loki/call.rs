@@ -3,7 +3,8 @@
 use super::parameters::Parameters;
 use super::{LokiConfig, LokiError, LokiResult};
 use crate::error::ApiError;
-use crate::results::collect_records;
+use crate::request_limits::reserve_result_memory;
+use crate::results::{collect_records, collect_selected_records};
 use axum::body::Bytes;
 use axum::extract::{FromRequest, Request as HttpRequest};
 use axum::http::StatusCode;
@@ -13,7 +14,8 @@ use futures::future::try_join_all;
 use insitu_client::Client;
 use insitu_client::arguments::{StatusArguments, parse_parameters};
 use insitu_logql::StreamLabels;
-use insitu_logql::metrics::{GroupedCount, GroupedRows};
+use insitu_logql::metrics::{CountRows, GroupedCount, GroupedRows};
+use insitu_model::aggregate::CAPPED_REASON;
 use insitu_model::coverage::caveats::Caveat;
 use insitu_model::record::{Record, Status, Summary};
 use insitu_model::request::{Options, Request};
@@ -27,6 +29,9 @@ use std::sync::{Arc, LazyLock};
 const KUBELET_LABELS: [&str; 3] = ["namespace", "pod", "container"];
 /// Grafana sends it with the queries of its alert rules.
 const ALERT_HEADER: &str = "FromAlert";
+/// The most requests of one count, and those of them that run at once.
+const MAX_REQUEST_COUNT: usize = 256;
+const MAX_CONCURRENT_REQUESTS: usize = 4;
 const INCOMPLETE_PREFIX: &str = "incomplete result: ";
 
 /// Those of a command without flags, so `$INSITU_STALL_TIMEOUT` applies.
@@ -107,16 +112,21 @@ impl Call {
         }
         let (records, summary) =
             (collect_records(&self.client, request).await).map_err(LokiError)?;
+        self.add_coverage(&summary)?;
+        Ok((records, summary.count.total))
+    }
+
+    fn add_coverage(&self, summary: &Summary) -> LokiResult<()> {
         if summary.status == Status::Refused {
-            let message = format!("refused: {}", summary.reason.unwrap_or_default());
+            let message = format!("refused: {}", summary.reason.as_deref().unwrap_or_default());
             return Err(LokiError(ApiError::new(
                 StatusCode::SERVICE_UNAVAILABLE,
                 message,
             )));
         }
         let mut coverage = self.coverage.lock();
-        let warnings = list_warnings(&summary);
-        if self.has_shortfall(&summary) {
+        let warnings = list_warnings(summary);
+        if self.has_shortfall(summary) {
             let text = warnings.join("; ");
             let causes = text.strip_prefix(INCOMPLETE_PREFIX).unwrap_or(&text);
             coverage.shortfall = Some(format!("{INCOMPLETE_PREFIX}{causes}"));
@@ -126,28 +136,53 @@ impl Call {
                 coverage.warnings.push(warning);
             }
         }
-        Ok((records, summary.count.total))
+        Ok(())
     }
 
+    /// If the groups of all buckets exceed the size of an aggregate, it counts parts of `window`.
     pub async fn run_count(&self, count: &GroupedCount, window: Window) -> LokiResult<GroupedRows> {
-        let run_part = async |count: GroupedCount| -> LokiResult<_> {
+        let operation = count.build_operation()?;
+        let run_part = async |window: Window| -> LokiResult<_> {
             let request = Request {
-                operation: count.build_operation()?,
+                operation: operation.clone(),
                 window,
                 options: DEFAULT_OPTIONS.clone(),
             };
-            let (records, total) = self.run_request(request).await?;
-            let rows = records.into_iter().filter_map(|record| match record {
-                Record::Row(row) => Some(row),
-                _ => None,
-            });
-            Ok((count, Vec::from_iter(rows), total))
+            let mut rows = CountRows::default();
+            let add_row = |record: &Record| {
+                if let Record::Row(row) = record {
+                    rows.add_row(row);
+                }
+                false
+            };
+            let response = collect_selected_records(&self.client, request, add_row).await;
+            Ok((window, rows, response.map_err(LokiError)?.1))
         };
-        let (mut groups, mut pending) = (GroupedRows::default(), vec![count.clone()]);
+        let mut groups = GroupedRows::default();
+        let mut pending = Vec::from_iter((window.since < window.until).then_some(window));
+        let mut request_count = pending.len();
         while !pending.is_empty() {
-            let parts = std::mem::take(&mut pending).into_iter().map(run_part);
-            for (count, rows, total) in try_join_all(parts).await? {
-                pending.extend(count.add_rows(rows, total, &mut groups)?);
+            let parts = pending.split_off(pending.len().saturating_sub(MAX_CONCURRENT_REQUESTS));
+            for (window, rows, mut summary) in try_join_all(parts.into_iter().map(run_part)).await?
+            {
+                let is_capped = (summary.list_caveats().iter()).any(
+                    |caveat| matches!(caveat, Caveat::Truncated(reason) if reason.starts_with(CAPPED_REASON)),
+                );
+                let windows = is_capped.then(|| count.split_window(window, &rows));
+                if let Some(windows) = windows.filter(|windows| !windows.is_empty())
+                    && request_count + windows.len() <= MAX_REQUEST_COUNT
+                {
+                    request_count += windows.len();
+                    pending.extend(windows);
+                    continue;
+                }
+                if let Err(reason) = reserve_result_memory(rows.measure_size()).await {
+                    summary.truncate(reason);
+                    self.add_coverage(&summary)?;
+                    return Ok(groups);
+                }
+                self.add_coverage(&summary)?;
+                count.add_rows(rows, summary.count.total, &mut groups)?;
             }
         }
         Ok(groups)

@@ -6,20 +6,24 @@ use super::{Call, LokiError, LokiResult};
 use crate::request_limits::reserve_result_memory;
 use axum::extract::Path;
 use insitu_logql::syntax::{Format, LogQuery, Parser, parse_log_query};
-use insitu_logql::{LineLabels, Selection, extract_labels};
+use insitu_logql::{LineLabels, Selection};
 use insitu_model::record::Record;
 use insitu_model::request::{Operation, Options, Request};
 use insitu_query::Micros;
 use insitu_query::duration::parse_nanoseconds;
+use insitu_query::label::{Bump, read_line};
 use insitu_query::number::Number;
 use insitu_query::time::{HOUR, Window};
 use serde::{Serialize, Serializer};
 use serde_json::json;
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
 
 pub(super) const DEFAULT_LINE_COUNT: u64 = 100;
 const DEFAULT_FIELD_COUNT: u64 = 1_000;
+/// The window of [`find_lines`] is this many times its first part.
+const FIRST_PART_RATIO: Micros = 32;
 
 #[derive(Serialize)]
 pub(super) struct Stream<'a> {
@@ -78,31 +82,30 @@ pub(super) fn build_search(
     })
 }
 
-/// The records of `request`, which is the search of `selection`. It first tries a filter that the index may decide.
+/// The records of `request`, which is the search of `selection`. Agents count all matches of a window, for which they
+/// parse its lines. So it first searches a small part, which often has enough.
 async fn find_lines(
     call: &Call,
     selection: &Selection,
-    request: Request,
+    mut request: Request,
 ) -> LokiResult<Vec<Record>> {
-    if let Some(wider) = selection.widen_filter()? {
-        let operation = Operation::Search {
-            filter: wider.filter.clone(),
-            context: 0,
-        };
-        let search = call.run_request(Request {
-            operation,
-            ..request.clone()
-        });
-        // The regexes are compiled while the agents search.
-        let ((records, _), is_selected) =
-            futures::try_join!(search, async { Ok(wider.compile_test()) })?;
-        if (records.iter().filter_map(Record::as_line))
-            .all(|line| is_selected(line.content.get_text()))
-        {
-            return Ok(records);
-        }
+    if !selection.tests_parsed_labels() {
+        return Ok(call.run_request(request).await?.0);
     }
-    Ok(call.run_request(request).await?.0)
+    let Window { since, until } = request.window;
+    let length = until.saturating_sub(since) / FIRST_PART_RATIO;
+    let mut first = request.clone();
+    match request.options.is_reversed {
+        true => [first.window.until, request.window.since] = [since + length; 2],
+        false => [first.window.since, request.window.until] = [until - length; 2],
+    }
+    let (mut records, _) = call.run_request(first).await?;
+    let line_count = records.iter().filter_map(Record::as_line).count() as u64;
+    request.options.limit = (request.options.limit).map(|it| it.saturating_sub(line_count));
+    if request.options.limit != Some(0) {
+        records.extend(call.run_request(request).await?.0);
+    }
+    Ok(records)
 }
 
 pub(super) async fn search_lines(call: Call, query: &LogQuery) -> LokiResult {
@@ -150,28 +153,26 @@ async fn detect_fields(call: &Call) -> LokiResult<BTreeMap<String, DetectedField
     let limit = parameters.parse_limit("line_limit", DEFAULT_LINE_COUNT)?;
     let request = build_search(&selection, parameters.parse_window(HOUR)?, limit)?;
     let (records, _) = call.run_request(request).await?;
-    let parsers = [("json", Format::Json), ("logfmt", Format::Logfmt)].map(|(name, format)| {
-        (
-            name,
-            Parser {
-                format,
-                extractions: Vec::new(),
-            },
-        )
-    });
     let mut fields = BTreeMap::<_, DetectedField>::new();
     for line in records.iter().filter_map(Record::as_line) {
-        let text = String::from_utf8_lossy(line.content.get_text());
-        let result = (parsers.iter())
-            .find_map(|(name, parser)| Some((*name, extract_labels(parser, &text)?)));
-        let (parser, labels) = result.unwrap_or_default();
-        for (name, value) in labels {
-            let field = fields
-                .entry(selection.name_parsed_label(name).into_owned())
-                .or_default();
-            field.values.insert(value.into_owned());
-            field.parsers.insert(parser);
-        }
+        let arena = Bump::new();
+        let text = read_line(line.content.get_text(), &arena);
+        let json = Parser::from_format(Format::Json);
+        let (parser_name, parser) =
+            match json.visit_labels(text, &arena, |_, _| ControlFlow::Continue(())) {
+                true => ("json", json),
+                false => ("logfmt", Parser::from_format(Format::Logfmt)),
+            };
+        let mut names = BTreeSet::new();
+        parser.visit_labels(text, &arena, |name, value| {
+            let name = selection.name_parsed_label(name);
+            if names.insert(name.clone()) {
+                let field = fields.entry(name).or_default();
+                field.values.insert(value.decode(&arena).to_owned());
+                field.parsers.insert(parser_name);
+            }
+            ControlFlow::Continue(())
+        });
     }
     Ok(fields)
 }

@@ -4,7 +4,7 @@ use super::lines::accept_line_counts;
 use super::top_groups::find_top_groups;
 use crate::engine::pass::Pass;
 use crate::operators::aggregate::AggregateLines;
-use insitu_model::aggregate::{Aggregate, AggregateSpec, Row};
+use insitu_model::aggregate::{Aggregate, AggregateSpec, CAPPED_REASON, Row};
 use insitu_model::coverage::{Coverage, GapReason};
 use insitu_model::record::Record;
 use insitu_protocol::runtime::{JobKind, run_blocking};
@@ -106,7 +106,7 @@ pub(super) async fn emit_rows(pass: &mut Pass<'_>, aggregate: Aggregate, spec: &
     if aggregate.is_capped() {
         let count_error = aggregate.get_count_error();
         pass.truncate(format!(
-            "too many groups: small ones are left out, and a count may be {count_error} too low"
+            "{CAPPED_REASON}: small ones are left out, and a count may be {count_error} too low"
         ));
     }
     let spec = spec.clone();

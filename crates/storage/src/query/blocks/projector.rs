@@ -219,7 +219,7 @@ impl<'a> Projector<'a> {
                 }
                 (_, Some(is_present)) => return constant(None).filter(|_| !is_present),
                 (Target::Named(_) | Target::RequestId, _) if is_anonymous => return None,
-                (Target::Extracted(_), _) => return None,
+                (Target::Extracted(_) | Target::Label(_), _) => return None,
                 _ => {}
             }
             let mut matching =

@@ -92,7 +92,7 @@ fn find_reason(info: &PredicateInfo<'_>, is_found: bool) -> &'static str {
     let has_wildcard =
         (info.list_required_words()).any(|word| word.required.kind != WordKind::Whole);
     match (&info.predicate.target, &info.predicate.test) {
-        (Target::Raw | Target::Time | Target::Extracted(_), _) => {
+        (Target::Raw | Target::Time | Target::Extracted(_) | Target::Label(_), _) => {
             "the index does not have this text"
         }
         (_, Test::Regex(_)) => {

@@ -10,6 +10,7 @@ use insitu_index::dictionary::{Attributes, FieldKey, Shape};
 use insitu_index::shape_table::ShapeTable;
 use insitu_query::filter::{Target, Test};
 use insitu_query::ids::IdKinds;
+use insitu_query::label::Origin;
 use insitu_query::pattern::StepMask;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -215,6 +216,12 @@ impl<'a> Decider<'a> {
                 info.get_regex_prefilter(self.has_escapes)?,
                 Attributes::IS_VERBATIM,
             )),
+            Target::Label(ref label) if label.0 == Origin::Line => Some((
+                info.get_regex_prefilter(self.has_escapes)?,
+                Attributes::IS_VERBATIM,
+            )),
+            // Inside an envelope, a value has two layers of escapes.
+            Target::Label(_) => get_literal(),
             // The canonical spelling of an ID need not be the logged one.
             Target::TraceId | Target::RequestId | Target::SpanId | Target::ParentSpanId => {
                 get_literal()
@@ -401,7 +408,7 @@ impl<'a> Decider<'a> {
                 }
             };
         }
-        if matches!(target, Target::Extracted(_)) {
+        if matches!(target, Target::Extracted(_) | Target::Label(_)) {
             open.needs_log |= !is_miss;
             return is_miss.then_some(false);
         }
@@ -529,6 +536,7 @@ pub fn get_presence(target: &Target, attributes: Attributes) -> Option<bool> {
         | Target::Node
         | Target::Path
         | Target::Extracted(_)
+        | Target::Label(_)
         | Target::Named(_) => return None,
     })
 }

@@ -3,7 +3,7 @@
 mod templates;
 
 use super::constants::get_constant_key;
-use crate::query::scan::prefilter::Prefilter;
+use crate::query::scan::prefilter::{Prefilter, Spelling};
 use crate::query::select::selection::Selection;
 use foldhash::HashMap;
 use insitu_formats::fingerprint_trace_id;
@@ -154,7 +154,9 @@ impl<'a> PredicateInfo<'a> {
                 Vec::new()
             }
             // The words of an event's bytes need not be those of its values.
-            _ if predicate.target == Target::Raw => vec![vec![Vec::new()]],
+            _ if matches!(predicate.target, Target::Raw | Target::Label(_)) => {
+                vec![vec![Vec::new()]]
+            }
             Test::Regex(_) => {
                 let split_all = |literals: &Alternatives| {
                     literals
@@ -260,8 +262,12 @@ impl<'a> PredicateInfo<'a> {
         let (Test::Regex(regex) | Test::VerbatimRegex(regex)) = &self.predicate.test else {
             return None;
         };
+        let spelling = Spelling {
+            has_escapes,
+            has_replaced_bytes: matches!(self.predicate.target, Target::Label(_)),
+        };
         self.regex_prefilters[usize::from(has_escapes)]
-            .get_or_init(|| Prefilter::from_regex(regex, has_escapes))
+            .get_or_init(|| Prefilter::from_regex(regex, spelling))
             .as_ref()
     }
 

@@ -3,7 +3,7 @@
 use insitu_query::filter::Alternatives;
 use insitu_query::lazy_regex::LazyRegex;
 use regex::bytes::{Regex, RegexBuilder};
-use regex_syntax::hir::{Capture, Class, Hir, HirKind, Repetition};
+use regex_syntax::hir::{Capture, Class, ClassBytes, ClassBytesRange, Hir, HirKind, Repetition};
 use std::ops::Range;
 
 /// The number of positions that one step of a literal search tests.
@@ -20,6 +20,15 @@ const SIMPLE_ESCAPES: [(u8, u8); 6] = [
     (b'\t', b't'),
     (b'\r', b'r'),
 ];
+
+/// How the raw bytes may differ from a value.
+#[derive(Clone, Copy, Default)]
+pub struct Spelling {
+    /// They may have [`SIMPLE_ESCAPES`].
+    pub has_escapes: bool,
+    /// The value has U+FFFD for each byte that is not UTF-8.
+    pub has_replaced_bytes: bool,
+}
 
 pub enum Prefilter {
     /// Lower case and not empty, and matches in any ASCII letter case.
@@ -48,9 +57,8 @@ impl Prefilter {
             .map(Prefilter::Regex)
     }
 
-    /// Matches in any bytes that contain a value in which `regex` matches. With `has_escapes`, the value may have
-    /// [`SIMPLE_ESCAPES`].
-    pub fn from_regex(regex: &LazyRegex, has_escapes: bool) -> Option<Prefilter> {
+    /// Matches in any bytes that contain a value in which `regex` matches.
+    pub fn from_regex(regex: &LazyRegex, spelling: Spelling) -> Option<Prefilter> {
         let hir = regex_syntax::ParserBuilder::new()
             .utf8(false)
             .build()
@@ -59,7 +67,7 @@ impl Prefilter {
         if hir.properties().minimum_len() == Some(0) {
             return None;
         }
-        let widened = widen_regex(hir.clone(), has_escapes);
+        let widened = widen_regex(hir.clone(), spelling);
         if widened == hir {
             return Some(Prefilter::Regex(regex.clone_program()));
         }
@@ -77,37 +85,42 @@ impl Prefilter {
     }
 }
 
-/// Removes anchors and word boundaries, which refer to the ends of a value that raw bytes do not show. With
-/// `has_escapes`, a character also matches its escape. The regex parser's nesting limit bounds the recursion.
-fn widen_regex(hir: Hir, has_escapes: bool) -> Hir {
-    let widen = |hir| widen_regex(hir, has_escapes);
-    let add_escapes = |hir: Hir, contains: &dyn Fn(u8) -> bool| {
+/// Removes anchors and word boundaries, which refer to the ends of a value that raw bytes do not show. A
+/// character also matches its other `spelling`. The regex parser's nesting limit bounds the recursion.
+fn widen_regex(hir: Hir, spelling: Spelling) -> Hir {
+    let widen = |hir| widen_regex(hir, spelling);
+    let add_escapes = |hir: Hir, contains: &dyn Fn(char) -> bool| {
         let escapes = SIMPLE_ESCAPES
             .iter()
-            .filter(|(byte, _)| has_escapes && contains(*byte));
+            .filter(|(byte, _)| spelling.has_escapes && contains(char::from(*byte)));
         let escapes = escapes.map(|&(_, letter)| Hir::literal([b'\\', letter]));
-        Hir::alternation([hir].into_iter().chain(escapes).collect())
+        let invalid_byte = (spelling.has_replaced_bytes && contains(char::REPLACEMENT_CHARACTER))
+            .then(|| ClassBytes::new([ClassBytesRange::new(0x80, 0xff)]))
+            .map(|class| Hir::class(Class::Bytes(class)));
+        Hir::alternation(([hir].into_iter().chain(escapes).chain(invalid_byte)).collect())
     };
     match hir.into_kind() {
         HirKind::Empty | HirKind::Look(_) => Hir::empty(),
         HirKind::Literal(literal) => {
-            let is_escaped = |byte: &u8| SIMPLE_ESCAPES.iter().any(|(escaped, _)| escaped == byte);
-            let runs = literal
-                .0
-                .chunk_by(|left, right| !is_escaped(left) && !is_escaped(right));
-            Hir::concat(
-                runs.map(|run| add_escapes(Hir::literal(run), &|byte| run == [byte]))
-                    .collect(),
-            )
+            let mut items = Vec::new();
+            for chunk in literal.0.utf8_chunks() {
+                items.extend(chunk.valid().chars().map(|own| {
+                    add_escapes(Hir::literal(own.to_string().as_bytes()), &|it| it == own)
+                }));
+                items.push(Hir::literal(chunk.invalid()));
+            }
+            Hir::concat(items)
         }
-        HirKind::Class(class) => add_escapes(Hir::class(class.clone()), &|byte| match &class {
-            Class::Bytes(class) => class
-                .iter()
-                .any(|range| (range.start()..=range.end()).contains(&byte)),
-            Class::Unicode(class) => class
-                .iter()
-                .any(|range| (range.start()..=range.end()).contains(&byte.into())),
-        }),
+        HirKind::Class(class) => {
+            add_escapes(Hir::class(class.clone()), &|character| match &class {
+                Class::Bytes(class) => class
+                    .iter()
+                    .any(|range| (range.start().into()..=range.end().into()).contains(&character)),
+                Class::Unicode(class) => class
+                    .iter()
+                    .any(|range| (range.start()..=range.end()).contains(&character)),
+            })
+        }
         HirKind::Capture(capture) => widen(*capture.sub),
         HirKind::Repetition(repetition) => Hir::repetition(Repetition {
             sub: group_repetition(widen(*repetition.sub)).into(),
@@ -180,8 +193,12 @@ mod tests {
 
     #[test]
     fn a_regex_prefilter_ignores_assertions() {
-        let create =
-            |pattern| Prefilter::from_regex(&LazyRegex::parse(pattern, false).unwrap(), false);
+        let create = |pattern| {
+            Prefilter::from_regex(
+                &LazyRegex::parse(pattern, false).unwrap(),
+                Spelling::default(),
+            )
+        };
         assert_eq!(
             create(r"^t-(8|9)\d\b$").unwrap().find(b"{xt-81x}", 0),
             Some(2..6)

@@ -19,6 +19,7 @@ use insitu_query::Micros;
 use insitu_query::extract::Extracts;
 use insitu_query::filter::{Filter, Predicate, SourceFields, Target, list_paired_elements};
 use insitu_query::ids::{IdFields, IdKinds, KEY_RANK, Rank};
+use insitu_query::label::Bump;
 use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
 use std::ops::ControlFlow;
@@ -288,7 +289,7 @@ impl<'a> Projection<'a> {
             .iter()
             .chain(key_names)
             .chain(&spec.distinct)
-            .map(|name| extracts.find_target(name))
+            .map(|name| Target::from_label_name(name).unwrap_or_else(|| extracts.find_target(name)))
             .collect();
         Projection {
             targets,
@@ -359,9 +360,17 @@ impl<'a> Projection<'a> {
             let pack = |target: &Target| pack_elements(target.list_elements(event, source));
             values.extend(self.targets.iter().map(pack));
         }
+        let start = values.len() - self.targets.len();
+        for (target, value) in self.targets.iter().zip(&mut values[start..]) {
+            if let Target::Label(label) = target {
+                let arena = Bump::new();
+                let text = label.find_value(event, source, &arena);
+                *value = pack_elements(text.iter().map(|text| text.as_bytes()));
+            }
+        }
         if self.has_field_names() {
             let own_names = event.fields().map(|field| field.name);
-            let has_value = |target: &Target| target.get_value(event, source).is_some();
+            let has_value = |target: &Target| target.has_value(event, source);
             let extracted = (self.extracts.list_targets()).filter(|(_, target)| has_value(target));
             let names = own_names.chain(extracted.map(|(name, _)| name.as_bytes()));
             values.push(join_field_names(names, source, has_value));

@@ -179,9 +179,8 @@ impl Question for StepQuestion<'_> {
             return false;
         }
         let projection = &self.selection.projection;
-        let gains_value = |target: &Target| {
-            target.includes_continuation() && target.get_value(event, source).is_some()
-        };
+        let gains_value =
+            |target: &Target| target.includes_continuation() && target.has_value(event, source);
         results != [Some(true); 2]
             || gains_ids
             || self.selection.needs_locators
