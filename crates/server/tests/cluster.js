@@ -4,7 +4,7 @@ import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { appendFileSync, mkdirSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { dirname, join } from "node:path";
 import { createInterface } from "node:readline";
 
 export const BINARY = process.env.INSITU_BINARY ?? join(import.meta.dirname, "../../../target/debug/insitu");
@@ -45,7 +45,7 @@ export async function startCluster(source, serverEnvironment = {}) {
   const logs = typeof source === "string" ? source : join(directory, "logs");
   const state = join(directory, "state");
   const appendBytes = (node, bytes, name = `${node}.log`) => {
-    mkdirSync(join(logs, node), { recursive: true });
+    mkdirSync(dirname(join(logs, node, name)), { recursive: true });
     appendFileSync(join(logs, node, name), bytes);
   };
   const appendEvents = (node, events) =>

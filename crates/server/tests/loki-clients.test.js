@@ -199,6 +199,18 @@ test("a regex sees the punctuation of a logfmt value", async () => {
   assert.deepEqual(await findPairs('code=~"7"'), ["7"]);
 });
 
+test("known issue: a stream selector tests a pair in the message", async () => {
+  const time = formatTime(START - 150_000);
+  const path = "pods/shop_web-1_0af76519-16cd-43dd-8448-eb211c80319c/app";
+  cluster.appendBytes("web", `${time} stdout F INFO reconciled namespace=billing\n`, `${path}/0.log`);
+  const query = '{namespace="billing"}';
+  const { data } = await callApi("query_range", { query, start: time, end: START / 1000 - 140 });
+  assert.deepEqual(
+    data.result.map(({ stream }) => stream.namespace),
+    ["shop"],
+  );
+});
+
 test("Perses's client reads lines, series and labels", async () => {
   const options = { datasourceUrl: cluster.url.origin, headers: getHeaders(cluster.url) };
   const [start, end] = [`${START / 1000}`, `${END / 1000}`];

@@ -39,13 +39,20 @@ function createJsonLine(random, time) {
   const [members, pairs] = [[`"time":"${time}"`], [["time", time]]];
   for (const [key, value] of createPairs(random)) {
     const isNumber = /^-?[1-9][\d.e]*\d$/.test(value) && random.next(2);
-    const text = isNumber ? value : JSON.stringify(value).replace("ß", "\\u00df");
+    const text = isNumber ? value : JSON.stringify(value).replace("ß", "\\u00df").replace("<", "\\u003c");
     const form = random.pick(["plain", "plain", "plain", "object", "array", "null"]);
     const forms = { plain: text, object: `{"a":[1],"id":${text}}`, array: `[{"id":${text}}]`, null: "null" };
     members.push(`"${key}":${forms[form]}`);
     if (form === "plain" || form === "object") pairs.push([form === "plain" ? key : `${key}_id`, value]);
   }
-  const ending = random.pick(["}", "}", "}", "}", ',"a":}', "}\njava.io.IOException: closed\n\tat a.B.c(B.java:4)"]);
+  const ending = random.pick([
+    "}",
+    "}",
+    "}",
+    "}",
+    ',"a":}',
+    "}\njava.io.IOException: closed\n\tat a.B.c(B.java:4)",
+  ]);
   if (ending.startsWith(",")) pairs.push(["__error__", "JSONParserErr"]);
   return { text: `{${members.join(",")}${ending}`, pairs };
 }
@@ -56,7 +63,8 @@ function createLogfmtLine(random, time) {
   for (const [key, value] of createPairs(random)) {
     words.push(`${key}=${/^[!#-<>-\uffff]*$/.test(value) && random.next(4) ? value : JSON.stringify(value)}`);
     if (value) pairs.push([key, value]);
-    if (random.next(4) === 0) words.push(random.pick(["s", "ms", '48"', "url=/a?status=500", 'size=48"', "=1"]));
+    if (random.next(4) === 0)
+      words.push(random.pick(["s", "ms", '48"', "url=/a?status=500", 'size=48"', "=1"]));
   }
   return { text: words.join(" "), pairs };
 }
@@ -92,7 +100,10 @@ function wrapLine(random, envelope, text, time) {
 
 /** Of several values of a name, the first counts. */
 function convertPairs(pairs) {
-  const names = pairs.map(([key, value]) => [key.replace(/\W/g, "_").replace(/^path$/, "path_extracted"), value]);
+  const names = pairs.map(([key, value]) => [
+    key.replace(/\W/g, "_").replace(/^path$/, "path_extracted"),
+    value,
+  ]);
   return Object.fromEntries(names.reverse());
 }
 
@@ -189,7 +200,15 @@ test("a line filter tests the entry's text", async () => {
       const [{ text }, start] = [random.pick(lines), 20 + random.next(60)];
       return escapeRegex(text.slice(start, start + 2 + random.next(20)));
     };
-    const regexes = ["err", "stream", "^\\{", "^2026", "\\}$", "TIME", ...Array.from({ length: 12 }, createSubstring)];
+    const regexes = [
+      "err",
+      "stream",
+      "^\\{",
+      "^2026",
+      "\\}$",
+      "TIME",
+      ...Array.from({ length: 12 }, createSubstring),
+    ];
     for (const regex of regexes) {
       const operator = random.pick(["|~", "|~", "!~"]);
       const expected = lines.filter(({ text }) => new RegExp(regex).test(text) === (operator === "|~"));
@@ -211,7 +230,8 @@ test("`by` and `unwrap` use the entries' labels", async () => {
       const sums = new Map();
       for (const { labels } of lines) {
         const sample = range.includes("unwrap") && labels.__error__ ? undefined : getSample(labels[name]);
-        if (sample !== undefined) sums.set(labels[group] ?? "", (sums.get(labels[group] ?? "") ?? 0) + sample);
+        if (sample !== undefined)
+          sums.set(labels[group] ?? "", (sums.get(labels[group] ?? "") ?? 0) + sample);
       }
       const query = `sum by (${group}) (${range.replace("LOGS", `${selector} | ${parser}`)} [1h]))`;
       const samples = (await fetchResult("query", query)).map(({ metric, value }) => [

@@ -40,6 +40,12 @@ const CASES = [
     { by: "node", value: "duration_ms" },
   ],
   ["parsed field", `${ALL} | json | tenant="t-7"`, "tenant:t-7", { limit: 100 }],
+  ["parsed absent value", `${ALL} | json | tenant="t-98765"`, "tenant:t-98765", { limit: 100 }],
+  ["parsed comparison", '{service_name="gateway"} | json | status >= 500', "service:gateway status>=500", { limit: 100 }],
+  ["valid JSON", '{service_name="gateway"} | json | __error__=""', "service:gateway", { limit: 100 }],
+  ["count of a parsed value", count(`${ALL} | json | tenant="t-7"`, "node"), "tenant:t-7", { by: "node" }],
+  ["count of a parsed number", count('{service_name="gateway"} | json | status="502"', "node"), "service:gateway status:502", { by: "node" }],
+  ["count of a parsed range", count('{service_name="gateway"} | json | status >= 500', "node"), "service:gateway status>=500", { by: "node" }],
   [
     "count by parsed field",
     count('{service_name="gateway"} | json', "status"),

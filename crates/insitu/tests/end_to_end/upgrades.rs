@@ -1,8 +1,10 @@
 //! Real agents in the middle of an upgrade.
 
+use crate::cause_routes::Server;
 use crate::partial_answers::{RELAY_PLAN, build_queries, create_logs, get_node_state, list_nodes};
-use crate::support::{Fixture, share_machine};
+use crate::support::{FLEET_START, Fixture, share_machine};
 use insitu_protocol::{BASE_LEVEL, FEATURE_LEVEL};
+use insitu_query::time::SECOND;
 use insitu_testkit::answer::NodeStatus;
 
 #[test]
@@ -48,5 +50,43 @@ fn agent_below_the_base_level_is_named_and_coordinates_nothing() {
         let answer = fixture.check_claims(&query);
         let state = get_node_state(&answer, "host-0");
         assert_eq!(state, (NodeStatus::Missing, Some("version")), "{query}");
+    }
+}
+
+#[test]
+fn only_loki_queries_with_a_computed_label_need_its_level() {
+    let _machine = share_machine();
+    let logs = create_logs(&list_nodes(2), 10);
+    (logs.write_settings("host-0", "simulated_feature_level = 3")).unwrap();
+    let fixture = Fixture::start_scripted(&logs);
+    let server = Server::start(&fixture.cluster.client);
+    let start = FLEET_START / SECOND - 60;
+    for (query, needs_level) in [
+        (r#"{} | json | line_format "{{.msg}}""#, false),
+        (r#"{} |= "" | message=~".+" or size > 5"#, false),
+        (
+            "sum by (level) (count_over_time({} | json | drop __error__ | keep node [1m]))",
+            false,
+        ),
+        (r#"{} |= "work""#, true),
+        (r#"{} | json | absent="""#, true),
+        ("sum by (msg) (count_over_time({} | json [1m]))", true),
+        ("sum(sum_over_time({} | unwrap duration(took) [1m]))", true),
+    ] {
+        let encoded = String::from_iter(query.bytes().map(|byte| format!("%{byte:02x}")));
+        let window = format!("start={start}&end={}&step=60", start + 120);
+        let text = server.fetch_text(&format!(
+            "/loki/api/v1/query_range?query={encoded}&{window}"
+        ));
+        assert_eq!(
+            text.contains("host-0 (version"),
+            needs_level,
+            "{query}: {text}"
+        );
+        assert_eq!(
+            text.contains("incomplete result"),
+            needs_level,
+            "{query}: {text}"
+        );
     }
 }

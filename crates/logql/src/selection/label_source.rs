@@ -11,6 +11,7 @@ use insitu_query::syntax::{parse_filter, quote_value};
 use insitu_query::words::find_words;
 use regex_syntax::hir::literal::Extractor;
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 /// The `detected_level` of an event without a level.
 pub(crate) const UNKNOWN_LEVEL: &str = "unknown";
@@ -31,6 +32,8 @@ const DURATION_REGEX: &str = r"\A(?:0|(?:(?:[0-9]+\.?[0-9]*|\.[0-9]+)(?:[nuµμm
 /// The most values of a regex, and phrases of one value, that the index looks up.
 const MAX_INDEXED_VALUES: usize = 16;
 const MAX_INDEXED_PHRASES: usize = 4;
+/// No JSON encoder writes one of these as an escape that ends with a letter or a digit.
+const UNESCAPED_SEPARATORS: [char; 10] = [' ', '_', '-', '.', ':', ',', '/', '(', '[', '@'];
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum LabelSource {
@@ -229,7 +232,13 @@ fn test_value_words(value: &str) -> Condition {
     let ranges = Vec::from_iter(find_words(value.as_bytes()));
     let runs =
         ranges.chunk_by(|left, right| matches!(&value[left.end..right.start], "-" | "_" | "."));
-    let mut phrases = Vec::from_iter(runs.map(|run| &value[run[0].start..run[run.len() - 1].end]));
+    // Agents do not decode JSON that is inside other text, where `<nil>` may be `\u003cnil\u003e`.
+    let is_never_escaped = |range: &Range<usize>| {
+        value[range.clone()].is_ascii()
+            && (range.start == 0 || value[..range.start].ends_with(UNESCAPED_SEPARATORS))
+    };
+    let ranges = runs.map(|run| run[0].start..run[run.len() - 1].end);
+    let mut phrases = Vec::from_iter(ranges.filter(is_never_escaped).map(|range| &value[range]));
     phrases.sort_by_key(|phrase| std::cmp::Reverse(phrase.len()));
     let phrases = phrases.into_iter().take(MAX_INDEXED_PHRASES);
     Condition::all(phrases.map(|phrase| Condition::Test(quote_value(phrase))))
