@@ -21,6 +21,7 @@ pub use range::{Compare, Subnet};
 pub use target::{CANONICAL_FIELDS, POD_LABELS_NAME, REQUEST_ID_NAME, SourceFields, Target};
 pub use text::{Equals, Phrase, RequiredWord, WordKind};
 
+use crate::label::LabelTest;
 use crate::lazy_regex::LazyRegex;
 use crate::names::is_within_name;
 use crate::number::describe_ambiguous_numbers;
@@ -60,6 +61,8 @@ pub enum Test {
     LoggedMessage(LazyRegex),
     /// Any spelling of one ID. Its target is [`Target::TraceId`] or [`Target::RequestId`].
     SameTraceId(SameTraceId),
+    /// Its target is [`Target::LabelKeys`].
+    Label(LabelTest),
 }
 
 #[derive(Clone, Debug)]
@@ -106,6 +109,7 @@ impl Test {
                 regex.is_match(value)
             }
             Test::SameTraceId(id) => id.matches(value),
+            Test::Label(test) => test.matches(value),
         }
     }
 

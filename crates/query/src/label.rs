@@ -4,10 +4,13 @@
 //! for users.
 
 mod parsers;
+mod prefilter;
 mod quantity;
 
 pub use bumpalo::Bump;
 pub use parsers::{EncodedValue, Format, Parser, read_line, sanitize_name};
+pub(crate) use prefilter::build_label_filter;
+pub use prefilter::{LabelKeys, LabelTest};
 pub use quantity::{Comparison, Quantity};
 
 use crate::filter::{SourceFields, Target};
@@ -52,6 +55,25 @@ pub enum Conversion {
     Passes(Quantity, Comparison, u64),
 }
 
+impl Conversion {
+    fn convert(self, text: &str) -> Option<Cow<'_, str>> {
+        let format_number = |number: f64| Cow::Owned(format!("{number:e}"));
+        match self {
+            Conversion::Text => Some(text.into()),
+            Conversion::Finite(quantity) => (quantity.parse(text))
+                .filter(|number| number.is_finite())
+                .map(format_number),
+            Conversion::NonFinite => (Quantity::Number.parse(text))
+                .filter(|number| !number.is_finite())
+                .map(format_number),
+            Conversion::Error(quantity) => quantity.parse(text).is_none().then_some(text.into()),
+            Conversion::Passes(quantity, comparison, bound) => (quantity.parse(text))
+                .is_none_or(|number| comparison.compare(number, f64::from_bits(bound)))
+                .then_some(text.into()),
+        }
+    }
+}
+
 impl Label {
     /// The inverse of [`Label::format_name`].
     pub fn parse_name(name: &str) -> Option<Label> {
@@ -86,20 +108,7 @@ impl Label {
                 parsers::decode_utf8(target.list_elements(event, source).next()?, arena)
             }
         };
-        let format_number = |number: f64| Cow::Owned(format!("{number:e}"));
-        match self.1 {
-            Conversion::Text => Some(text.into()),
-            Conversion::Finite(quantity) => (quantity.parse(text))
-                .filter(|number| number.is_finite())
-                .map(format_number),
-            Conversion::NonFinite => (Quantity::Number.parse(text))
-                .filter(|number| !number.is_finite())
-                .map(format_number),
-            Conversion::Error(quantity) => quantity.parse(text).is_none().then_some(text.into()),
-            Conversion::Passes(quantity, comparison, bound) => (quantity.parse(text))
-                .is_none_or(|number| comparison.compare(number, f64::from_bits(bound)))
-                .then_some(text.into()),
-        }
+        self.1.convert(text)
     }
 
     /// Whether the value is a part of the event's line, after its escapes are decoded.

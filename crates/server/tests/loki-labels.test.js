@@ -24,7 +24,7 @@ const VALUES = new Map([
     ([text, seconds]) => [text, { seconds }],
   ),
   ...[
-    ...["", "-", "db", "DB", "t-7", "7]", "<nil>", "done.", "12,250", "504, 200", "2 s", "1d", " padded "],
+    ...["", "-", "db", "DB", "t-7", "7]", "<nil>", "done.", "<7>", "'7'", "12,250", "504, 200", "2 s", "1d", " padded "],
     ...["after status=500 here", 'say "hi"', "two\nlines", "C:\\tmp", "a*b", "/a/b", "Straße", "ошибка"],
     ...["\u001b[31mred\u001b[0m", '{"status":500}', "10.0.0.1, 10.0.0.2", "0AF7651916CD43DD8448EB211C80319C"],
   ].map((text) => [text, {}]),
@@ -163,6 +163,7 @@ function listFilters(value) {
     [`=~${JSON.stringify(`${escapeRegex(value)}|500`)}`, (text = "") => text === value || text === "500"],
     [`=~${JSON.stringify(`${escapeRegex(value)}.*`)}`, (text = "") => text.startsWith(value)],
     ['=~".+"', Boolean],
+    [`=~${JSON.stringify(`${escapeRegex(value)}|z+`)}`, (text = "") => text === value],
     [" >= 500", compare("number", (number) => number >= 500)],
     [" != 1.1", compare("number", (number) => number !== 1.1)],
     [" > 1s", compare("seconds", (seconds) => seconds > 1)],

@@ -36,6 +36,7 @@ impl Display for Predicate {
             Test::VerbatimRegex(regex) => write!(formatter, "~~\"{regex}\""),
             Test::LoggedMessage(regex) => write!(formatter, "message~\"{regex}\""),
             Test::SameTraceId(id) => write!(formatter, "{target}:{}", id.id),
+            Test::Label(_) => write!(formatter, "the key of a parsed label"),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::extract::ExtractedField;
 use crate::ids::IdKinds;
-use crate::label::{Label, Origin};
+use crate::label::{Label, LabelKeys, Origin};
 use crate::names::{find_label, is_same_name, starts_with_name};
 use bumpalo::Bump;
 use insitu_formats::{Event, Role};
@@ -38,6 +38,10 @@ pub enum Target {
     /// Its value need not be a slice of the event, so only [`Label::find_value`] has it. Only predicates and
     /// aggregates have this target.
     Label(Arc<Label>),
+    /// Only the prefilter of a label has it.
+    LabelKeys(Arc<LabelKeys>),
+    /// Present unless an index knows that the event's bytes spell its values with simple escapes at most. Only a prefilter has it.
+    NotVerbatim,
 }
 
 /// The fields that every event of one file has, unless the event has its own.
@@ -175,6 +179,14 @@ impl Target {
                 let has_several = || IdKinds::from_event(event).has_any(IdKinds::SEVERAL_TRACES);
                 (event.is_undecided() && has_several()).then_some(&[][..])
             }
+            Target::LabelKeys(keys) => {
+                let fields = event.fields().filter(|field| {
+                    keys.is_rewritten == (field.is_derived || field.role == Role::Message)
+                        && keys.has_name(field.name)
+                });
+                return fields.map(|field| field.value).find(|value| accept(value));
+            }
+            Target::NotVerbatim => Some(&[][..]),
             Target::SpanId => event.span_id,
             Target::ParentSpanId => event.parent_span_id,
             Target::Node | Target::Path | Target::Label(_) => None,

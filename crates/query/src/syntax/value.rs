@@ -6,6 +6,7 @@ use super::filter::combine_operands;
 use super::range::parse_shorthand;
 use crate::Level;
 use crate::filter::{Equals, Filter, Phrase, Predicate, SameTraceId, Subnet, Target, Test};
+use crate::label::build_label_filter;
 use crate::lazy_regex::LazyRegex;
 use crate::names::is_same_name;
 use bumpalo::Bump;
@@ -23,7 +24,10 @@ const FLAGS_SUFFIX: &str = "flags";
 const CASE_SENSITIVE_NAMES: [&str; 3] = ["termination_state", "term_state", "tsc"];
 
 pub(super) fn build_filter(target: Target, test: Test) -> Filter {
-    Filter::Predicate(Predicate { target, test })
+    match target {
+        Target::Label(label) => build_label_filter(label, test),
+        _ => Filter::Predicate(Predicate { target, test }),
+    }
 }
 
 pub(super) fn build_level_filter(level: Level) -> Filter {

@@ -517,6 +517,7 @@ fn is_in_word_directory(target: &Target, attributes: Attributes) -> bool {
 pub fn get_presence(target: &Target, attributes: Attributes) -> Option<bool> {
     Some(match target {
         Target::Raw => true,
+        Target::NotVerbatim => !attributes.has(Attributes::IS_VERBATIM),
         Target::Level => attributes.level.is_some(),
         Target::Time => attributes.has(Attributes::HAS_TIME_FIELD),
         Target::TraceId => attributes.has(Attributes::HAS_TRACE_ID),
@@ -537,6 +538,7 @@ pub fn get_presence(target: &Target, attributes: Attributes) -> Option<bool> {
         | Target::Path
         | Target::Extracted(_)
         | Target::Label(_)
+        | Target::LabelKeys(_)
         | Target::Named(_) => return None,
     })
 }

@@ -306,6 +306,11 @@ pub fn is_target(target: &Target, field: &FieldKey) -> bool {
         Target::Named(name) => {
             has(FieldKey::ANONYMOUS) || has(FieldKey::NAMED) && is_same_name(&field.name, name)
         }
+        Target::LabelKeys(keys) => {
+            let is_rewritten = has(FieldKey::MESSAGE) || !has(FieldKey::ANY_VALUE);
+            has(FieldKey::ANONYMOUS)
+                || keys.is_rewritten == is_rewritten && keys.has_name(&field.name)
+        }
         Target::RequestId => {
             has(FieldKey::ANONYMOUS)
                 || has(FieldKey::NAMED) && *field.name == *REQUEST_ID_NAME.as_bytes()
