@@ -86,9 +86,11 @@ fn get_predicate_literals(
             hir.map_or(Vec::new(), |hir| get_regex_literals(&hir))
         }
         Test::Subnet(subnet) => split_verbatim(subnet.get_fixed_prefix().as_bytes()),
-        Test::Present | Test::Compare(_) | Test::LoggedMessage(_) | Test::SameTraceId(_) | Test::Label(_) => {
-            Vec::new()
-        }
+        Test::Present
+        | Test::Compare(_)
+        | Test::LoggedMessage(_)
+        | Test::SameTraceId(_)
+        | Test::Label(_) => Vec::new(),
     }
 }
 

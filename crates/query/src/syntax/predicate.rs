@@ -78,6 +78,8 @@ pub(super) fn parse_predicate(cursor: &mut Cursor<'_>, field: Option<&Target>) -
         Relation::Equal if is_negated && cursor.is_at(&["\"\"", "“”"]) => {
             return parse_non_empty(cursor, target);
         }
+        // Its name is no pasted member.
+        Relation::Equal if matches!(target, Target::Label(_)) => parse_value(cursor, &target, "")?,
         // Lucene's spelling of `field:*`.
         Relation::Equal if target == Target::Named("_exists_".to_owned()) => {
             let name = cursor.read_segments("")?.concat();
