@@ -79,12 +79,12 @@ fn only_loki_queries_with_a_computed_label_need_its_level() {
             "/loki/api/v1/query_range?query={encoded}&{window}"
         ));
         assert_eq!(
-            text.contains("host-0 (version"),
+            text.contains("needs feature level 4"),
             needs_level,
             "{query}: {text}"
         );
         assert_eq!(
-            text.contains("incomplete result"),
+            text.contains("not covered: host-0"),
             needs_level,
             "{query}: {text}"
         );
