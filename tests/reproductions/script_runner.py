@@ -33,6 +33,7 @@ PREREQUISITE_PATHS = {
     "journald": ["journalctl", os.environ.get("INSITU_JOURNALD", "/lib/systemd/systemd-journald")],
     "logrotate": ["logrotate"],
     "nftables": ["nft"],
+    "nginx": ["nginx"],
     "old-binary": [os.environ.get("INSITU_OLD_BINARY", "$INSITU_OLD_BINARY")],
     "previous-binary": [os.environ.get("INSITU_PREVIOUS_BINARY", "$INSITU_PREVIOUS_BINARY")],
     "tun": ["cc", "nsenter", "/dev/net/tun"],

@@ -1,0 +1,81 @@
+// The end that the page gives a window, if clocks differ. The second suite needs libfaketime.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { describe } from "node:test";
+import { repeat, setUpUi } from "./browser.js";
+import { test } from "./known-issues.js";
+
+const createEvent = (seconds, msg) => ({
+  time: new Date(Date.now() + 1000 * seconds).toISOString(),
+  level: "error",
+  msg,
+});
+const createLogs = () => ({
+  recent: [createEvent(-9000, "started"), ...repeat(10, (index) => createEvent(index - 20, "failed"))],
+  ahead: [
+    createEvent(-9000, "started"),
+    ...repeat(10, (index) => createEvent(3 * 86_400 + index, "misdated")),
+  ],
+  fast: [createEvent(-9000, "started")],
+});
+
+async function readSummary(ui, query, parameters) {
+  await ui.openQuery(query, parameters);
+  await ui.waitForText("#coverage", "COMPLETE");
+  await ui.page.locator("#histogram[aria-busy=false]").waitFor();
+  return ui.page.locator("#summary").textContent();
+}
+
+describe("a server with the agents' clock", () => {
+  const ui = setUpUi(createLogs(), {});
+
+  test("control of 2148: the newest lines are listed", async () => {
+    assert.match(await readSummary(ui, "failed"), /^10 lines/);
+  });
+
+  test("control of 2149: a later end finds lines that are dated days ahead", async () => {
+    assert.match(await readSummary(ui, "misdated", { until: createEvent(4 * 86_400).time }), /^10 lines/);
+  });
+
+  test("known issue 2149: Whole retention lacks lines that are dated days ahead", async () => {
+    assert.equal(ui.runCli("search", "misdated", { since: "all" }).at(-1).count.total, 10);
+    assert.match(await readSummary(ui, "misdated", { since: "all" }), /^10 lines|ahead/);
+  });
+
+  test("known issue 2149: the page lacks the notice of lines that are dated days ahead", async () => {
+    assert.match(ui.runCli("search", "misdated").at(-1).notices.join(), /ahead/);
+    assert.match(await readSummary(ui, "misdated"), /ahead/);
+  });
+
+  for (const [title, lead] of [
+    ["control of 2150: an export has the count of the page", 0],
+    ["known issue 2150: after a line that is 50 s ahead, an export exceeds the count of the page", 50],
+  ]) {
+    test(title, async () => {
+      const word = `lead${lead}x`;
+      ui.cluster.appendEvents("fast", [createEvent(lead, word)]);
+      const summary = await readSummary(ui, word);
+      assert.match(summary, /^1 line/);
+      ui.cluster.appendEvents(
+        "recent",
+        repeat(5, () => createEvent(0, word)),
+      );
+      const { records } = await ui.exportResult();
+      assert.ok(records.at(-1).count.total === 1 || /ahead/.test(summary), `${records.length - 1} lines`);
+    });
+  }
+});
+
+describe("a server whose clock is 2 minutes behind", () => {
+  const library = execFileSync("faketime", ["-m", "now", "printenv", "LD_PRELOAD"], { encoding: "utf8" });
+  const environment = { LD_PRELOAD: library.trim(), FAKETIME: "-120", FAKETIME_DONT_FAKE_MONOTONIC: "1" };
+  const ui = setUpUi(createLogs(), {}, environment);
+
+  test("known issue 2148: the page omits the newest lines", async () => {
+    const headers = { Authorization: `Bearer ${ui.cluster.url.hash.split("=")[1]}` };
+    const response = await fetch(`${ui.cluster.url.origin}/api/v1/search?query=failed&limit=0`, { headers });
+    assert.match(await response.text(), /"total":10/);
+    assert.match(await readSummary(ui, "failed"), /^10 lines|clock/);
+  });
+});

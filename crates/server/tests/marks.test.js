@@ -1,0 +1,54 @@
+// The marks of rises in windows with several incidents, and where logs start.
+
+import assert from "node:assert/strict";
+import { createEvent, repeat, setUpUi } from "./browser.js";
+import { test } from "./known-issues.js";
+
+const createEvents = (message, start, end, perMinute) =>
+  repeat(((end - start) * perMinute) | 0, (index) =>
+    createEvent(60 * (start + (index + 0.5) / perMinute), "error", message),
+  );
+/** Each phase is its first minute and its rate. The last ends with the window. */
+const createPhases = (message, ...phases) =>
+  phases.flatMap(([start, rate], index) => createEvents(message, start, phases[index + 1]?.[0] ?? 60, rate));
+
+const ui = setUpUi({
+  incidents: [
+    createPhases("twice", [-10, 20], [20, 100], [30, 20], [57, 2000]),
+    createPhases("once", [-10, 20], [57, 2000]),
+    createPhases("escalation", [-10, 20], [20, 80], [55, 2000]),
+  ]
+    .flat()
+    .sort((left, right) => left.time.localeCompare(right.time)),
+  quiet: createEvents("timeout", -10, 60, 3),
+  ...Object.fromEntries([1, 2, 3, 4].map((index) => [`busy-${index}`, createEvents("timeout", 30, 60, 12)])),
+});
+
+async function listLabels(query, parameters) {
+  await ui.openQuery(query, parameters);
+  await ui.page.locator("#histogram[aria-busy=false]").waitFor();
+  return ui.page.locator(".rise-label").allTextContents();
+}
+
+test("control of 2146: a hundredfold rise is marked", async () => {
+  assert.match((await listLabels("once")).join(), /100× at 2026-03-01 10:57/);
+});
+
+test("known issue 2146: an earlier small rise hides the steepest and latest one", async () => {
+  assert.match((await listLabels("twice")).join(), /10:57/);
+});
+
+test("known issue 2146: a fourfold rise gets the factor of a later one", async () => {
+  const labels = await listLabels("escalation");
+  assert.match(labels.join(), /10:55/);
+});
+
+test("control of 2147: the start of all matching logs is no rise", async () => {
+  assert.deepEqual(await listLabels("timeout", { nodes: "node:busy*" }), []);
+});
+
+test("known issue 2147: the start of most nodes' logs is a rise if another node has earlier matches", async () => {
+  const labels = await listLabels("timeout");
+  await ui.page.locator("#patterns .row[href]").waitFor();
+  assert.deepEqual([labels, await ui.page.locator("#patterns mark").allTextContents()], [[], []]);
+});
