@@ -34,3 +34,24 @@ Certain and all matches of `{*}`, without clock measurements. A cell with one fi
 | `span_duration<100ms` | 15,579 of 15,579 | 253 of 257 | 247 of 247 |
 
 **Left.** An unmeasured clock error can move queued work into its caller's events. An ordinary call gives the same lines.
+
+## The union of stated work
+
+Bugs 2083 to 2085 showed that these bounds still took three guesses for facts.
+
+| Option for work that one node logs outside the events of the others | Result |
+| --- | --- |
+| Add the bound for any overhang | Rejected on paper: a callee logs 0.3 ms after its caller's first line, so an error of 1 ms makes each such request a `possible` match of `duration>100ms` |
+| Let a measurement remove the bound | Rejected on paper: the count would follow the coordinator. A measurement only makes `duration<D` certain |
+| Add it beyond an overhang of 10 ms, or if that work is the longer | Built |
+
+| Option for a line in whole seconds that states a duration | Result |
+| --- | --- |
+| It covers the request | 2083 |
+| It covers the request if it is long enough | A worker's `duration_ms=30` would cover an API's 10 ms |
+| The same if it has a status and a field such as `upstream` | Built first. An application's line about its own call has both |
+| Only a line in an access log's layout, or one with a status and no level or no message | Built. One that is too short adds its duration to the upper bound |
+
+`duration>100ms`, `<100ms`, `>1s` and `<1s` on real-stack and Online Boutique did not change. On train-ticket, one of 258 traces became a `possible` match of both bounds at 1 s.
+
+The union needs to know whether a line is [dated at its start](lines-dated-at-a-start.md), or Envoy's 3 s would count twice. A tuple of 0.4.0 does not say, so it has both readings.

@@ -73,6 +73,7 @@ fn packed_formats_match_their_golden_samples() {
         },
     };
     let facts = EventFacts {
+        lacks_dating: false,
         value: Some(b"tenant"),
         error: Some(ErrorSpans {
             span: Some(300),

@@ -175,10 +175,11 @@ impl FileLayout {
             .map(decode_line)
             .partition(is_text);
         let mut layout = FileLayout::default();
+        let is_tomcat = (lines.iter()).any(|line| line.starts_with(b"#Software: Apache Tomcat"));
         for columns in lines
             .iter()
             .rev()
-            .filter_map(|line| Columns::parse_directive(line))
+            .filter_map(|line| Some(Columns::parse_directive(line)?.add_seconds_alias(is_tomcat)))
         {
             layout.is_utc |=
                 columns.has_name("time") && !lines.contains(&LOCAL_TIME_DIRECTIVE.as_bytes());

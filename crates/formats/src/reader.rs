@@ -12,6 +12,7 @@ use crate::framing::{message_lines, stack_trace, wrapped};
 use crate::skeleton::{Effort, SkeletonCache};
 use crate::structured::delimited::Columns;
 use crate::structured::{journal, journal_json, json, otlp};
+use crate::time::buffered_request::find_buffered_time;
 use crate::time::clock::{Clock, ReadState};
 use crate::time::layout::TimeLayout;
 use crate::time::resolution::Resolution;
@@ -450,12 +451,18 @@ fn emit_event(
     {
         compare_syslog_time(record, text, clock, own);
     }
-    let (time, mut resolution, time_source) =
+    let (mut time, mut resolution, time_source) =
         message_lines::advance_clock(record, text, format, clock, own, layout);
     if record.format == LineFormat::Journal && resolution == Resolution::Microsecond {
         resolution = journal::find_queue(record).map_or(resolution, Resolution::Queued);
     }
-    let (canonical, fields) = (&record.canonical, record.get_fields());
+    let (canonical, mut fields, mut skeleton) = (&record.canonical, record.get_fields(), skeleton);
+    if record.envelope.is_some()
+        && (record.format == LineFormat::Access || canonical.level.is_none())
+        && let Some(buffered) = find_buffered_time(record, clock, time)
+    {
+        ((time, resolution, fields), skeleton) = (buffered, None);
+    }
     visit(&Event {
         frame: location.frame.range.clone(),
         index_in_frame: location.index_in_frame as u32,

@@ -19,7 +19,7 @@ use insitu_model::varint::write_varint;
 use insitu_query::ids::is_unpaired_request;
 use insitu_query::pattern::StepMask;
 use insitu_query::time::MILLISECOND;
-use insitu_query::{JournalQueue, Micros, Resolution, TimeBounds};
+use insitu_query::{JournalQueue, Micros, RequestTiming, Resolution, TimeBounds};
 use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -32,10 +32,11 @@ const MAX_HEADER_BYTES: usize = 64;
 const RESOLUTION_BITS: u32 = 2;
 /// The position of the steps in the attributes.
 const STEPS_SHIFT: u32 = RESOLUTION_BITS + 1;
-/// The position of the [`TimeBounds`] or the [`JournalQueue`] in the attributes. A release without them ignores these bits.
+/// The position of the [`TimeBounds`], the [`JournalQueue`] or the [`RequestTiming`] in the attributes. A release without them ignores these bits.
 const BOUNDS_SHIFT: u32 = STEPS_SHIFT + StepMask::BITS;
 const _: () = assert!(BOUNDS_SHIFT + TimeBounds::BIT_COUNT <= u32::BITS);
 const _: () = assert!(BOUNDS_SHIFT + JournalQueue::BIT_COUNT <= u32::BITS);
+const _: () = assert!(BOUNDS_SHIFT + RequestTiming::BIT_COUNT <= u32::BITS);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Header {
@@ -60,7 +61,7 @@ pub(crate) struct FieldLayout {
     attribute_bits: u8,
 }
 
-/// A tuple's *attributes* are, from the highest bit, the bounds of its time if it has no timestamp or its journal queue, its steps,
+/// A tuple's *attributes* are, from the highest bit, the bounds of its time if it has no timestamp, its journal queue or its request timing, its steps,
 /// whether its ID is unpaired, and its resolution.
 #[inline]
 fn get_attributes(tuple: &Tuple) -> u32 {
@@ -73,6 +74,10 @@ fn get_attributes(tuple: &Tuple) -> u32 {
             Resolution::Second => 2,
             Resolution::Undated(bounds) => u32::from(bounds.get_bits()) << BOUNDS_SHIFT | 3,
             Resolution::Queued(queue) => u32::from(queue.get_bits()) << BOUNDS_SHIFT,
+            Resolution::Request(timing) => {
+                u32::from(timing.get_bits()) << BOUNDS_SHIFT
+                    | (1 + u32::from(timing.is_whole_second()))
+            }
         }
 }
 
@@ -155,11 +160,14 @@ impl FieldLayout {
                 .min_attributes
                 .wrapping_add((record as u64 >> self.time_bits & get_mask(bits.into())) as u32),
         };
+        let bits = (attributes >> BOUNDS_SHIFT) as u16;
         let resolution = match attributes % (1 << RESOLUTION_BITS) {
-            0 => Resolution::from_queue_bits((attributes >> BOUNDS_SHIFT) as u16),
-            1 => Resolution::Millisecond,
-            2 => Resolution::Second,
-            _ => Resolution::Undated(TimeBounds::from_bits((attributes >> BOUNDS_SHIFT) as u16)),
+            0 => Resolution::from_queue_bits(bits),
+            1 => {
+                RequestTiming::from_bits(bits).map_or(Resolution::Millisecond, Resolution::Request)
+            }
+            2 => RequestTiming::from_bits(bits).map_or(Resolution::Second, Resolution::Request),
+            _ => Resolution::Undated(TimeBounds::from_bits(bits)),
         };
         (
             self.min_time.wrapping_add_unsigned(time),

@@ -95,8 +95,9 @@ fn is_one_file(first: &TraceEvent, second: &TraceEvent) -> bool {
 fn is_monotonic(events: &[TraceEvent]) -> bool {
     let mut events = events.to_vec();
     events.sort_unstable_by_key(|event| (event.node, event.get_queue(), event.position));
+    let get_time = |event: &TraceEvent| event.time.max(event.get_start());
     (events.array_windows())
-        .all(|[first, second]| !is_one_file(first, second) || first.time <= second.time)
+        .all(|[first, second]| !is_one_file(first, second) || get_time(first) <= get_time(second))
 }
 
 impl ChainSearch<'_> {

@@ -8,13 +8,13 @@ use crate::large_search;
 use crate::small_search::{self, SmallSearch};
 use crate::span_tests::SpanTests;
 use crate::steps::get_positive_steps;
-use crate::trace_facts::TraceDuration;
+use crate::trace_duration::TraceDuration;
 use insitu_model::record::Certainty;
 use insitu_model::store::get_log_id;
 use insitu_model::timeline::TraceSpans;
 use insitu_query::pattern::{Expression, Group, Pattern, Sequence, StepMask};
 use insitu_query::time::Window;
-use insitu_query::{Micros, Resolution};
+use insitu_query::{Dating, Micros, Resolution};
 
 /// Why a trace that is named by a request ID is only possible while there is a gap.
 pub const UNPAIRED_REASON: &str =
@@ -112,11 +112,9 @@ pub fn find_match_with_any_duration(
     events: &[TraceEvent],
 ) -> Option<Match> {
     let durations = std::iter::once(0).chain(context.pattern.root.list_duration_bounds());
-    let unknown = TraceDuration {
-        min: 0,
-        max: Micros::MAX,
-    };
-    let mut durations = durations.map(TraceDuration::from).chain([unknown]);
+    let mut durations = durations
+        .map(TraceDuration::from)
+        .chain([TraceDuration::UNKNOWN]);
     durations.find_map(|duration| find_match_with_duration(context, events, duration))
 }
 
@@ -241,6 +239,12 @@ fn describe_pair(first: &TraceEvent, second: &TraceEvent, clocks: &Clocks) -> St
         .any(|event| matches!(event.resolution, Resolution::Undated(_)))
     {
         reason += ", and an event has no timestamp of its own";
+    } else if ([first, second]
+        .iter()
+        .filter_map(|event| event.resolution.get_request_timing()))
+    .any(|timing| timing.get_dating() != Dating::End)
+    {
+        reason += ", and a line that may be dated at its request's start counts at about its end";
     } else if first.node == second.node && matches!(resolution, Resolution::Queued(_)) {
         reason += ", and journald may have received an entry late";
     } else if resolution.get_unit() > Resolution::Microsecond {
@@ -565,7 +569,18 @@ impl<'a> Evaluator<'a> {
                 // A certain match removes the trace, and the count must not depend on the coordinator's measurements.
                 let ignores_offsets = !self.context.clocks.is_beyond_bound(events.iter());
                 let outer_ignores = std::mem::replace(&mut self.ignores_offsets, ignores_offsets);
-                let negated = self.evaluate_expression(right, events, is_settled);
+                let negated = match **right {
+                    // Inside another negation, the certainty of this one would decide the count.
+                    Expression::MinDuration(bound)
+                        if ignores_offsets
+                            && !outer_ignores
+                            && self.duration.measured_max < bound
+                            && self.duration.min < bound =>
+                    {
+                        None
+                    }
+                    _ => self.evaluate_expression(right, events, is_settled),
+                };
                 self.ignores_offsets = outer_ignores;
                 let absence = match negated {
                     None if self.context.has_gaps => Outcome::UncoveredAbsence,

@@ -37,6 +37,7 @@ mod sorted_list;
 mod span_tests;
 mod steps;
 mod thinning;
+mod trace_duration;
 mod trace_facts;
 mod trace_table;
 
@@ -54,7 +55,8 @@ pub use steps::{
     choose_source_steps, could_match, get_existence_steps, get_negated_window, get_positive_steps,
     get_step_scans, is_union, list_source_steps,
 };
-pub use trace_facts::{TraceDuration, measure_duration, retain_candidate_groups};
+pub use trace_duration::{TraceDuration, measure_duration};
+pub use trace_facts::retain_candidate_groups;
 
 /// A batch or filter that its encoder cannot have produced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

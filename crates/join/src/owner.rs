@@ -9,7 +9,7 @@ use crate::collector::{Collector, JoinResult, MAX_MATCHES, Matches};
 use crate::column_search::ColumnSearch;
 use crate::evaluator::{Evaluator, MatchContext, Outcome};
 use crate::steps::{could_match, get_repeated_steps, get_required_steps};
-use crate::trace_facts::measure_duration;
+use crate::trace_duration::{assume_either_dating, measure_duration};
 use crate::trace_table::{TraceSteps, TraceTable};
 use crate::{DecodeError, select_indexes};
 use insitu_model::aggregate::AggregateSpec;
@@ -229,8 +229,13 @@ impl<'a> Joiner<'a> {
                 if self.facts.needs_durations {
                     let facts = pass.iterate_facts(trace, &self.facts);
                     self.timed_events.clear();
-                    (self.timed_events)
-                        .extend(facts.filter_map(|(event, facts)| Some((event, facts.duration?))));
+                    (self.timed_events).extend(facts.filter_map(|(event, facts)| {
+                        let stated = facts.duration?;
+                        Some(match facts.lacks_dating {
+                            true => (assume_either_dating(event, stated), stated),
+                            false => (event, stated),
+                        })
+                    }));
                     self.evaluator.duration =
                         measure_duration(&mut self.timed_events, self.context.clocks);
                     self.evaluator.has_unpaired_duration =

@@ -146,6 +146,14 @@ impl EventParser {
         fields
     }
 
+    pub fn has_server_error_status(&mut self, line: &Line) -> bool {
+        let mut has_status = false;
+        self.read_events(line.content.get_text(), line.key.time, |event| {
+            has_status |= crate::timeline::has_server_error_status(event);
+        });
+        has_status
+    }
+
     /// The whole text becomes the message unless it parses as exactly one event that is no row of a table.
     pub fn parse_line(&mut self, line: &Line) -> EventText {
         let mut text = None;

@@ -123,15 +123,21 @@ impl FactSpec {
                 }),
             }),
             duration: (self.needs_durations && is_of_request).then(get_duration),
+            lacks_dating: false,
         };
-        (self.may_have_facts(event.level))
-            .then(|| postcard::to_vec(&facts).expect("a vector can grow"))
+        self.may_have_facts(event.level).then(|| facts.encode())
     }
 
     /// The facts in the group of a tuple. A malformed group has none.
     pub fn decode_facts<'a>(&self, group: Option<&'a [u8]>) -> EventFacts<'a> {
         match group {
-            Some(bytes) if self.is_encoded() => postcard::from_bytes(bytes).unwrap_or_default(),
+            Some(bytes) if self.is_encoded() => postcard::take_from_bytes(bytes).map_or_else(
+                |_| EventFacts::default(),
+                |(facts, rest): (EventFacts<'a>, _)| EventFacts {
+                    lacks_dating: rest.is_empty(),
+                    ..facts
+                },
+            ),
             value => EventFacts {
                 value,
                 ..EventFacts::default()
@@ -160,6 +166,18 @@ pub struct EventFacts<'a> {
     pub error: Option<ErrorSpans>,
     /// By [`encode_stated_duration`]. `None` if the event does not count for its trace's duration.
     pub duration: Option<Micros>,
+    /// The tuple is from a node of 0.4.0, whose resolutions have no [`insitu_query::RequestTiming`].
+    #[serde(skip)]
+    pub lacks_dating: bool,
+}
+
+impl EventFacts<'_> {
+    /// Unless it `lacks_dating`, one byte follows the fields, which 0.4.0 ignores.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = postcard::to_vec(self).expect("a vector can grow");
+        bytes.extend((!self.lacks_dating).then_some(0));
+        bytes
+    }
 }
 
 /// The hashes of an error's span ID and parent span ID. Only an owner of release 0.3.0 reads the fields.

@@ -18,7 +18,7 @@ pub struct Edge {
     pub callee: String,
     /// The callee's spans whose parent is one of the caller's.
     pub count: u64,
-    /// Those with an event of level `error` or higher.
+    /// Those with an event of level `error` or higher, or with a status of 5xx.
     pub error_count: u64,
     /// Those whose parent is inferred from timestamps.
     pub inferred_count: u64,

@@ -5,6 +5,7 @@
 //! corrects each node's times, `nesting` finds the parents that the logs do not name, `merge` orders the lines, and
 //! `first_error` finds where a failure began, among the errors that `recovery` leaves and that `error_order` puts after no other.
 
+mod access_lines;
 mod ambiguous_duration;
 mod clocks;
 mod error_order;
@@ -23,6 +24,7 @@ mod spans;
 mod undecided;
 mod unnamed_lines;
 
+pub use access_lines::{STATUS_NAMES, get_event_resolution, has_server_error_status};
 pub use ambiguous_duration::find_duration_readings;
 pub use clocks::NodeClock;
 pub use event::{EventTexts, OutlineEvent, SpanKey, has_root_span_id, hash_service};
@@ -38,6 +40,9 @@ pub use undecided::{Doubt, UndecidedLines};
 use crate::record::{Line, Placement, Span};
 use compact_str::CompactString;
 use insitu_query::{Level, Micros};
+
+/// Synchronized clocks differ by up to this much, so the events of an ordinary callee can lie this far outside its caller's.
+pub const MAX_ORDINARY_OVERHANG: Micros = 10 * insitu_query::time::MILLISECOND;
 
 /// Merges `lines`, given in any order, so that each stream keeps file order and a parent span's first
 /// event precedes its children's unless file order forbids it. Sets each line's [`Placement`], and also returns the

@@ -1,5 +1,39 @@
 //! Durations with units, as queries and logs spell them.
 
+/// A field whose unit its logger fixes. Units are in nanoseconds.
+pub struct LoggerUnit {
+    name: &'static str,
+    pub unit: f64,
+    /// Set if the logger writes a decimal fraction, so that an integer may be another logger's. It is the usual unit of that.
+    pub integer_unit: Option<f64>,
+}
+
+const fn create_logger_unit(
+    name: &'static str,
+    unit: f64,
+    integer_unit: Option<f64>,
+) -> LoggerUnit {
+    LoggerUnit {
+        name,
+        unit,
+        integer_unit,
+    }
+}
+
+static LOGGER_UNITS: [LoggerUnit; 7] = [
+    create_logger_unit("rt", 1e9, Some(1e9)), // nginx
+    create_logger_unit("request_time", 1e9, Some(1e9)),
+    create_logger_unit("upstream_response_time", 1e9, Some(1e9)),
+    create_logger_unit("Query_time", 1e9, Some(1e9)), // MySQL
+    create_logger_unit("time-taken", 1e9, Some(1e6)), // CloudFront, and the integers of IIS
+    create_logger_unit("responseTime", 1e6, None),    // pino-http, Fastify
+    create_logger_unit("event.duration", 1.0, None),  // Elastic Common Schema
+];
+
+pub fn find_logger_unit(name: &[u8]) -> Option<&'static LoggerUnit> {
+    LOGGER_UNITS.iter().find(|row| row.name.as_bytes() == name)
+}
+
 /// The length in nanoseconds of the time unit `name`, which is in lower case.
 pub fn get_unit_length(name: &str) -> Option<f64> {
     Some(match name {

@@ -20,6 +20,6 @@ pub mod time;
 pub mod words;
 
 pub use insitu_formats::{
-    JournalQueue, Level, Micros, RecordSummary, Resolution, TimeBounds, fingerprint_trace_id,
-    normalize_trace_id,
+    Dating, JournalQueue, Level, Micros, RecordSummary, RequestTiming, Resolution, TimeBounds,
+    fingerprint_trace_id, normalize_trace_id,
 };

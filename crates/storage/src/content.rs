@@ -14,6 +14,7 @@ use insitu_formats::{EventReader, Format, Micros, ReadState, TimeSource, YearSta
 use insitu_index::events::{EventSource, FrameCursor, LocatedEvent, Locator, Stage};
 use insitu_logfiles::{ContentMark, ContentReader, Generation, ReadError};
 use insitu_model::store::Work;
+use insitu_model::timeline::get_event_resolution;
 use insitu_query::time::SECOND;
 use long_frames::{LongFramePermit, MAX_SHORT_BUFFER_BYTES};
 use std::ops::{ControlFlow, Range};
@@ -57,7 +58,7 @@ pub fn parse_events(
             frames,
             excess_length: 0,
             time: event.time,
-            resolution: event.resolution,
+            resolution: get_event_resolution(event),
             columns: event.columns.cloned(),
         };
         visit(LocatedEvent {

@@ -11,6 +11,8 @@ use bumpalo::collections::Vec as ArenaVec;
 use serde::{Deserialize, Serialize};
 
 const MIN_COLUMN_COUNT: usize = 3;
+const TIME_TAKEN_NAME: &str = "time-taken";
+const TIME_TAKEN_SECONDS_NAME: &str = "time-taken_seconds";
 
 /// The columns that one header line names.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +50,20 @@ impl Columns {
         ))
     }
 
+    /// Tomcat logs `time-taken` in seconds, and since release 10.1 in whole ones, which look like the milliseconds of IIS.
+    pub(crate) fn add_seconds_alias(mut self, is_in_seconds: bool) -> Columns {
+        for (name, alias) in self.names.iter_mut().filter(|_| is_in_seconds) {
+            if name == TIME_TAKEN_NAME {
+                *alias = Some(TIME_TAKEN_SECONDS_NAME.to_owned());
+            }
+        }
+        self
+    }
+
+    fn has_seconds_alias(&self) -> bool {
+        (self.names.iter()).any(|(_, alias)| alias.as_deref() == Some(TIME_TAKEN_SECONDS_NAME))
+    }
+
     /// Parses a row of names, of which one is that of a timestamp.
     pub(crate) fn parse_header_row(line: &[u8]) -> Option<Columns> {
         let separator = *line.get(find_any(line, 0, *b",;\t|"))?;
@@ -79,7 +95,9 @@ impl Columns {
         let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line);
         match line {
             [b'0'..=b'9', ..] => None,
-            _ if self.is_directive() => Columns::parse_directive(line),
+            _ if self.is_directive() => {
+                Some(Columns::parse_directive(line)?.add_seconds_alias(self.has_seconds_alias()))
+            }
             _ => Columns::parse_header_row(line).filter(|next| next.separator == self.separator),
         }
     }

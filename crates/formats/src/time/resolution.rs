@@ -1,6 +1,6 @@
 //! How exactly an event's time is known.
 
-use crate::{JournalQueue, Micros};
+use crate::{JournalQueue, Micros, RequestTiming};
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
 
@@ -16,6 +16,9 @@ pub enum Resolution {
     Undated(TimeBounds),
     /// A microsecond, of an entry of the journal. File order holds only among the entries of its queue.
     Queued(JournalQueue),
+    /// The line states the duration of a request. It is dated at that request's start, or may be, or is an access line
+    /// in whole seconds. Its bounds are those of the request's end, at which it was written.
+    Request(RequestTiming),
 }
 
 /// The resolution of the time that an event without a timestamp takes, and how far from that interval it can lie.
@@ -90,8 +93,24 @@ impl Resolution {
                 _ => Resolution::Second,
             },
             Resolution::Queued(_) => Resolution::Microsecond,
+            Resolution::Request(timing) if timing.is_whole_second() => Resolution::Second,
+            Resolution::Request(_) => Resolution::Millisecond,
             unit => unit,
         }
+    }
+
+    #[inline]
+    pub fn get_request_timing(self) -> Option<RequestTiming> {
+        match self {
+            Resolution::Request(timing) => Some(timing),
+            _ => None,
+        }
+    }
+
+    /// For a caller that has the exact duration which the line states.
+    #[inline]
+    pub fn remove_request_timing(self) -> Resolution {
+        self.get_request_timing().map_or(self, |_| self.get_unit())
     }
 
     /// The bits of its [`JournalQueue`], or 0.
@@ -114,7 +133,7 @@ impl Resolution {
         self.get_unit() == Resolution::Second
     }
 
-    /// The event happened at most this much before its time.
+    /// The event happened at most this much before its time. Negative if it happened at least that much later.
     #[inline]
     pub fn get_max_lead(self) -> Micros {
         match self {
@@ -122,6 +141,7 @@ impl Resolution {
                 get_class_distance(bits >> CLASS_BITS & MAX_CLASS)
             }
             Resolution::Queued(queue) => queue.get_max_lead(),
+            Resolution::Request(timing) => -timing.bound_delay().0,
             _ => 0,
         }
     }
@@ -134,6 +154,7 @@ impl Resolution {
                 self.as_micros() + get_class_distance(bits & MAX_CLASS ^ INHERITED_CLASS)
             }
             Resolution::Queued(queue) => 1 + queue.get_max_delay(),
+            Resolution::Request(timing) => self.as_micros() + timing.bound_delay().1,
             _ => self.as_micros(),
         }
     }
@@ -158,6 +179,7 @@ impl Ord for Resolution {
                 resolution.get_max_delay(),
                 resolution.get_max_lead(),
                 resolution.get_queue_bits(),
+                resolution.get_request_timing().map(RequestTiming::get_bits),
             )
         };
         get_key(self).cmp(&get_key(other))

@@ -305,7 +305,7 @@ impl Collector {
             fingerprint: fingerprint.unwrap_or(0),
             attributes: Attributes {
                 level: event.level,
-                resolution: event.resolution,
+                resolution: located.locator.resolution,
                 flags,
             },
             values_end: self.value_ids.len() as u32,

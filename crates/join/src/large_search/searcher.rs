@@ -274,7 +274,7 @@ impl Searcher {
         let error = if search.required == Certainty::Certain {
             slack
         } else {
-            0
+            search.slack.max_certain_delay
         };
         if last_time.saturating_sub(time) <= duration - error {
             return options;

@@ -27,6 +27,8 @@ pub(super) struct TraceSlack {
     /// Holds for any two events.
     pub across_nodes: Slack,
     within_node: Slack,
+    /// The most by which an event is certainly later than its timestamp.
+    pub max_certain_delay: Micros,
     /// By limit: the times at which the events of its groups, in time order, change from one node to another.
     node_changes: Vec<Vec<Micros>>,
 }
@@ -58,6 +60,7 @@ impl TraceSlack {
         TraceSlack {
             across_nodes: create_slack(max_skew.saturating_add(resolution)),
             within_node: create_slack(resolution),
+            max_certain_delay: find_max(|resolution| 0.max(-resolution.get_max_lead())),
             node_changes: node_changes.collect(),
         }
     }

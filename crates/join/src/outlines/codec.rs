@@ -13,8 +13,10 @@ pub(super) const IS_FROM_LINK_FIELD: u8 = 16;
 pub(super) const SHOWS_PROGRESS: u8 = 32;
 /// 0.4.0 neither sets nor reads it.
 pub(super) const IS_ROOT: u8 = 64;
+/// Like the last. Only a query for edges has it.
+pub(super) const HAS_SERVER_ERROR_STATUS: u8 = 128;
 
-/// If it has journal entries, [`SourceQueues`] follow it, which 0.4.0 ignores.
+/// If it has journal entries or access lines, [`SourceQueues`] follow it, which 0.4.0 ignores.
 #[derive(Serialize, Deserialize)]
 pub(super) struct PackedFrame<'a> {
     #[serde(borrow)]
@@ -22,8 +24,10 @@ pub(super) struct PackedFrame<'a> {
     pub traces: Vec<PackedTrace<'a>>,
 }
 
-/// By source, the [`Resolution::get_queue_bits`] of its events. Their own resolutions lack the queue.
+/// By source, the [`Resolution::get_queue_bits`] of its events, and above those their [`insitu_query::Dating`].
+/// Their own resolutions lack both.
 pub(super) type SourceQueues = Vec<u16>;
+pub(super) const DATING_SHIFT: u32 = insitu_query::JournalQueue::BIT_COUNT;
 
 /// One service in one file, and in one queue of a journal.
 #[derive(Clone, Copy, Serialize, Deserialize)]

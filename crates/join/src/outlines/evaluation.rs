@@ -1,7 +1,7 @@
 //! Finds each trace's verdict, duration, group and calls from its outline.
 
 use super::OutlineSpec;
-use super::codec::{GroupValues, IS_FROM_LINK_FIELD};
+use super::codec::{GroupValues, HAS_SERVER_ERROR_STATUS, IS_FROM_LINK_FIELD};
 use super::reader::{DecodedTrace, PageReader};
 use crate::evaluator::{Evaluator, Outcome};
 use crate::trace_facts::find_group;
@@ -158,7 +158,11 @@ impl PageEvaluator<'_> {
             self.add_doubt(Doubt::Duration, trace, list_ambiguous_durations(trace));
         }
         if spec.needs_edges {
-            self.add_edges(&outline.list_spans());
+            let mut tree = outline.list_spans();
+            for (text, span) in trace.texts.iter().zip(&tree.event_spans) {
+                tree.spans[*span as usize].has_error |= text.flags & HAS_SERVER_ERROR_STATUS != 0;
+            }
+            self.add_edges(&tree);
         }
         if spec.field.is_some() {
             let first_errors = spec.needs_first_error.then_some(&findings.first_errors[..]);

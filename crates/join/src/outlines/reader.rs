@@ -3,7 +3,7 @@
 use super::codec::*;
 use crate::{DecodeError, TraceEvent};
 use insitu_model::timeline::{EventTexts, OutlineEvent, RecoveryEvidence, SpanKey, hash_service};
-use insitu_query::{JournalQueue, Resolution};
+use insitu_query::{Dating, JournalQueue, RequestTiming, Resolution};
 use std::cell::Cell;
 use std::ops::Range;
 
@@ -125,8 +125,22 @@ impl<'a> DecodedTrace<'a> {
         absolute: Previous,
     ) {
         let has_flag = |flag: u8| packed.flags & flag != 0;
-        let resolution =
-            JournalQueue::from_bits(source.queue).map_or(packed.resolution, Resolution::Queued);
+        // A node of 0.4.0 sends no dating.
+        let start = packed
+            .duration
+            .filter(|it| it.starts_at_event && packed.resolution == packed.resolution.get_unit());
+        let dating =
+            Dating::from_bits(source.queue >> DATING_SHIFT).or(start.map(|_| Dating::Start));
+        let resolution = match dating.zip(packed.duration) {
+            Some((dating, duration)) => Resolution::Request(RequestTiming::new(
+                dating,
+                packed.resolution.is_whole_second(),
+                duration.length,
+            )),
+            None => {
+                JournalQueue::from_bits(source.queue).map_or(packed.resolution, Resolution::Queued)
+            }
+        };
         self.events.push(OutlineEvent {
             index: self.texts.len() as u32,
             node: source.node_rank,

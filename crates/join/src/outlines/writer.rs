@@ -7,8 +7,8 @@ use insitu_model::aggregate::pack_elements;
 use insitu_model::record::{EventId, Line};
 use insitu_model::store::ParsedEvent;
 use insitu_model::timeline::{
-    OutlineEvent, RecoveryEvidence, SpanKey, find_duration_readings, list_named_spans,
-    shows_progress,
+    OutlineEvent, RecoveryEvidence, SpanKey, find_duration_readings, has_server_error_status,
+    list_named_spans, shows_progress,
 };
 use insitu_query::Level;
 use insitu_query::Micros;
@@ -40,6 +40,7 @@ struct TextFacts {
     named_spans: Vec<SpanKey>,
     other_duration: Option<Micros>,
     shows_progress: bool,
+    has_server_error_status: bool,
 }
 
 impl<'a> OutlineWriter<'a> {
@@ -89,6 +90,7 @@ impl<'a> OutlineWriter<'a> {
                 ids.is_some_and(|ids| ids.is_from_link_field),
             ),
             (SHOWS_PROGRESS, facts.shows_progress),
+            (HAS_SERVER_ERROR_STATUS, facts.has_server_error_status),
         ];
         let (previous, bytes) = self.traces.entry(trace).or_default();
         let spans = [event.span, event.parent];
@@ -97,7 +99,7 @@ impl<'a> OutlineWriter<'a> {
             time_difference: event.time.wrapping_sub(previous.time),
             position_difference: event.position.wrapping_sub(previous.position).cast_signed(),
             resolution: match event.resolution {
-                Resolution::Queued(_) => Resolution::Microsecond,
+                Resolution::Queued(_) | Resolution::Request(_) => event.resolution.get_unit(),
                 other => other,
             },
             spans: (spans != previous.spans)
@@ -152,11 +154,14 @@ impl<'a> OutlineWriter<'a> {
             other_duration: (parsed.filter(|_| line.duration.is_some()))
                 .and_then(|parsed| Some(find_duration_readings(parsed.event)?[0])),
             shows_progress: has_evidence && shows_progress(line),
+            has_server_error_status: self.spec.needs_edges
+                && parsed.is_some_and(|parsed| has_server_error_status(parsed.event)),
         }
     }
 
     fn find_source(&mut self, line: &Line, event: &OutlineEvent) -> u32 {
-        let queue = event.resolution.get_queue_bits();
+        let dating = (event.resolution.get_request_timing()).map_or(0, |it| it.get_dating() as u16);
+        let queue = event.resolution.get_queue_bits() | dating << DATING_SHIFT;
         let key = (event.stream, event.generation, event.service, queue);
         *self.sources.entry(key).or_insert_with(|| {
             let (service, path) = (line.content.get_service(), line.content.get_path());

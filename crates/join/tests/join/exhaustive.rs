@@ -3,7 +3,7 @@ use insitu_join::{ClockOffset, Clocks, OffsetPeriod, TraceEvent, Verdict, find_m
 use insitu_query::pattern::{Expression, Sequence};
 use insitu_query::syntax::parse_pattern;
 use insitu_query::time::{MILLISECOND, SECOND, Window};
-use insitu_query::{JournalQueue, Resolution};
+use insitu_query::{Dating, JournalQueue, RequestTiming, Resolution};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -213,6 +213,10 @@ fn get_interval(event: &TraceEvent) -> (i64, i64) {
         Resolution::Queued(queue) if queue != create_native_queue() => (10 * MILLISECOND, length),
         Resolution::Queued(_) => (0, length + 64 * MILLISECOND),
         Resolution::Undated(_) => (0, length + INHERITED_AGE),
+        Resolution::Request(timing) => match timing.get_dating() {
+            Dating::Start => (-640 * MILLISECOND, length + 768 * MILLISECOND),
+            _ => (0, length + 768 * MILLISECOND),
+        },
         _ => (0, length),
     }
 }
@@ -290,6 +294,31 @@ fn sequences_in_the_queues_of_journals_equal_an_exhaustive_search() {
         }),
         ..event
     });
+}
+
+/// Bug 1735.
+#[test]
+fn sequences_with_lines_dated_at_their_start_equal_an_exhaustive_search() {
+    for has_after in [false, true] {
+        compare_with_exhaustive_search(has_after, |event| {
+            let create_timing = |dating| {
+                let is_whole_second = event.resolution.is_whole_second();
+                Resolution::Request(RequestTiming::new(
+                    dating,
+                    is_whole_second,
+                    700 * MILLISECOND,
+                ))
+            };
+            TraceEvent {
+                resolution: match event.resolution {
+                    Resolution::Millisecond => create_timing(Dating::Start),
+                    Resolution::Second => create_timing(Dating::StartOrEnd),
+                    other => other,
+                },
+                ..event
+            }
+        });
+    }
 }
 
 fn compare_with_exhaustive_search(has_after: bool, change_event: fn(TraceEvent) -> TraceEvent) {

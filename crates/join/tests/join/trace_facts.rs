@@ -119,7 +119,7 @@ fn create_timed_event(node: u32, milliseconds: Micros, stated_duration: Option<M
         node,
         milliseconds,
         steps: if milliseconds == 0 { 3 } else { 2 },
-        group: Some(postcard::to_vec(&facts).unwrap()),
+        group: Some(facts.encode()),
         ..Event::default()
     }
 }
@@ -148,6 +148,11 @@ fn a_duration_is_that_of_one_clock_unless_skew_cannot_explain_the_rest() {
     };
     let overhanging = [(0, 0), (0, 1_000), (1, 1_000), (1, 1_400)]
         .map(|(node, time)| create_timed_event(node, time, Some(0)));
+    let two_calls = [0, 900].map(|time| create_timed_event(0, time, Some(900 * MILLISECOND)));
+    // A node of 0.4.0 does not say whether a line is dated at its start.
+    let mut old_proxy = [Some(3 * SECOND), Some(0)].map(|stated| create_timed_event(0, 0, stated));
+    old_proxy[0].group.as_mut().unwrap().pop();
+    old_proxy[1].milliseconds = 2_900;
     let single = [create_timed_event(0, 0, Some(0))];
     let instant = [create_timed_event(
         0,
@@ -159,7 +164,12 @@ fn a_duration_is_that_of_one_clock_unless_skew_cannot_explain_the_rest() {
         (&overhanging, "{a} and duration>1s", (1, 0)),
         (&overhanging, "{a} and duration<=1s", (1, 0)),
         (&overhanging, "{a} and duration<1s", (0, 0)),
-        (&overhanging, "{a} and duration<=1400ms", (1, 1)),
+        (&overhanging, "{a} and duration<=1400ms", (1, 0)),
+        (&overhanging, "{a} and duration>1800ms", (1, 0)),
+        (&overhanging, "{a} and duration<=1900ms", (1, 1)),
+        (&two_calls, "{a} and duration<1s", (0, 0)),
+        (&two_calls, "{a} and duration>=1800ms", (1, 1)),
+        (&old_proxy, "{a} and duration>4s", (0, 0)),
         (&single, "{a} and duration>1s", (1, 0)),
         (&single, "{a} and duration<1s", (1, 0)),
         (&instant, "{a} and duration>0s", (0, 0)),
@@ -284,7 +294,7 @@ fn only_errors_with_different_values_are_left_to_the_timeline() {
                 parent: None,
                 duration: None,
             }),
-            duration: None,
+            ..EventFacts::default()
         };
         Event {
             node,

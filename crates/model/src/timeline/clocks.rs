@@ -37,9 +37,10 @@ pub(super) struct EventTime {
 impl EventTime {
     /// The start and the end of what `line` reports.
     pub fn bound_range(line: &OutlineEvent, clock: NodeClock) -> (EventTime, EventTime) {
+        let resolution = line.resolution.remove_request_timing();
         let bound = |time: Micros| {
-            let start = time.saturating_sub(line.resolution.get_max_lead());
-            let end = time.saturating_add(line.resolution.get_max_delay() - 1);
+            let start = time.saturating_sub(resolution.get_max_lead());
+            let end = time.saturating_add(resolution.get_max_delay() - 1);
             let correct = |(low, high)| (start.saturating_sub(high), end.saturating_sub(low));
             EventTime {
                 node: line.node,

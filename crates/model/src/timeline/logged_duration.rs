@@ -3,38 +3,59 @@
 use super::proxies::is_proxy_event;
 use insitu_formats::{Event, Field, LineFormat, Role};
 use insitu_query::Micros;
-use insitu_query::duration::{get_unit_length, parse_logged_nanoseconds};
+use insitu_query::duration::{find_logger_unit, get_unit_length, parse_logged_nanoseconds};
 use insitu_query::number::{CommaMeaning, Number};
 use insitu_query::time::{DAY, HOUR, MINUTE};
 use memchr::memmem::Finder;
+use regex::bytes::Regex;
 use serde::{Deserialize, Serialize};
 use std::sync::LazyLock;
 
 /// Names of a duration, in lower case and without separators. A unit follows in the name or in the value.
-const STEMS: [&str; 11] = [
+const STEMS: [&str; 27] = [
+    "dur",
     "duration",
     "elapsed",
     "elapsedtime",
-    "latency",
-    "took",
-    "timetaken",
-    "responsetime",
-    "requesttime",
-    "requestduration",
+    "executiontime",
+    "grpcduration",
+    "grpctime", // go-grpc-middleware
     "httpduration",
+    "httplatency",
+    "httprequestduration",
     "httprequestlatency", // Google Cloud Logging
+    "httpresponsetime",
+    "latency",
+    "latencyhuman", // Echo
+    "processingtime",
+    "processtime",
+    "requestduration",
+    "requestlatency",
+    "requesttime",
+    "responseduration",
+    "responselatency",
+    "responsetime",
+    "rpcduration",
+    "rt",
+    "timetaken",
+    "took",
+    "totaltime",
 ];
 
-/// Exact names whose unit their logger fixes, with the microseconds per unit.
-const NAMES_WITH_UNIT: [(&str, f64); 7] = [
-    ("rt", 1e6),         // nginx
-    ("rt_seconds", 1e6), // nginx's `rt`, named with its unit
-    ("rt_ms", 1e3),
-    ("request_time", 1e6),    // nginx
-    ("responseTime", 1e3),    // pino-http, Fastify
-    ("event.duration", 1e-3), // Elastic Common Schema
-    ("time-taken", 1e3),      // IIS
-];
+/// Rust's `tracing` closes a span with these two parts of its duration.
+const SPAN_TIME_NAMES: [&[u8]; 2] = [b"time.busy", b"time.idle"];
+
+/// The text before the duration of finished work, as in Rails's `Completed 200 OK in 2500ms`.
+static COMPLETION: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(
+        r"(?x-u) \b (?<future>be\x20)? (?: (?i:completed|finished|succeeded|processed|handled|served|done|failed)
+            | (?i:completed|responded|sent) \x20 [1-5][0-9]{2} (?:\x20[A-Z][A-Za-z-]*)*
+            | generated \x20 [0-9]+ \x20 bytes
+            | [1-5][0-9]{2} \x20 [0-9]+B ) \x20 in \x20",
+    )
+    .expect("the regex is valid")
+});
+static COMPLETION_SUFFIX: LazyLock<Finder<'static>> = LazyLock::new(|| Finder::new(" in "));
 
 /// Text before a number and its unit in a message. The first is Postgres's.
 static MESSAGE_PREFIXES: LazyLock<[Finder<'static>; 2]> =
@@ -67,26 +88,30 @@ impl LoggedDuration {
 
 /// The longest duration that `event` states. A number whose unit is unknown is none.
 pub fn find_logged_duration(event: &Event<'_>) -> Option<LoggedDuration> {
+    Some(find_duration_field(event)?.0)
+}
+
+/// Like [`find_logged_duration`], with the field, unless the message states the duration.
+pub(super) fn find_duration_field<'a>(
+    event: &Event<'a>,
+) -> Option<(LoggedDuration, Option<Field<'a>>)> {
     let fields = event
         .list_own_fields()
         .filter(|field| field.role == Role::Other);
-    let lengths =
-        fields.filter_map(|field| Some((read_field(field.name, field.value)?, field.name)));
+    let lengths = fields.filter_map(|field| Some((read_duration(event, field)?, Some(field))));
     // Beside another field, a long `duration` may be that of a lease or a song.
-    let get_rank = |&(length, name): &(Micros, _)| {
+    let get_name = |field: Option<Field<'a>>| field.map_or(&b""[..], |field| field.name);
+    let get_rank = |&(length, field): &(Micros, _)| {
+        let name = get_name(field);
         (
             length < MINUTE || !b"duration".eq_ignore_ascii_case(name),
             length,
             name,
         )
     };
-    let (length, name) = lengths.max_by_key(get_rank).or_else(|| {
-        let length = MESSAGE_PREFIXES.iter().find_map(|prefix| {
-            let start = prefix.find(event.message)? + prefix.needle().len();
-            read_measured_value(&event.message[start..])
-        });
-        Some((length?, b""))
-    })?;
+    let (length, field) =
+        (lengths.max_by_key(get_rank)).or_else(|| Some((read_message(event.message)?, None)))?;
+    let name = get_name(field);
     // The access logs that have this column, Envoy's and HAProxy's, have the time of the request's arrival in brackets.
     // A syslog header before it has the time of the request's end.
     let is_proxy_column = event.format == LineFormat::Access && name == b"duration_ms";
@@ -95,27 +120,64 @@ pub fn find_logged_duration(event: &Event<'_>) -> Option<LoggedDuration> {
             || is_proxy_column && is_in_brackets(event.raw, field.value)
     };
     let time_field = event.fields().find(|field| field.role == Role::Time);
-    Some(LoggedDuration {
+    let duration = LoggedDuration {
         length,
         starts_at_event: time_field.is_some_and(is_start_time),
         is_from_proxy: event.request_id.is_some()
             && event.span_id.is_none()
             && is_proxy_event(event),
+    };
+    Some((duration, field))
+}
+
+fn read_message(message: &[u8]) -> Option<Micros> {
+    let stated = MESSAGE_PREFIXES.iter().find_map(|prefix| {
+        let start = prefix.find(message)? + prefix.needle().len();
+        read_measured_value(&message[start..])
+    });
+    stated.or_else(|| {
+        let first_line = &message[..memchr::memchr(b'\n', message).unwrap_or(message.len())];
+        COMPLETION_SUFFIX.find(first_line)?;
+        let found = (COMPLETION.captures(first_line)).filter(|it| it.name("future").is_none())?;
+        read_measured_value(&first_line[found.get_match().end()..])
     })
 }
 
-fn is_in_brackets(line: &[u8], value: &[u8]) -> bool {
+/// The duration that `field` of `event` states.
+fn read_duration(event: &Event<'_>, field: Field<'_>) -> Option<Micros> {
+    // Rust's `tracing` nests all of an event's fields.
+    let name = field.name.strip_prefix(b"fields.").unwrap_or(field.name);
+    if !matches!(field.value, [b'0'..=b'9', ..] | [b'P', b'T', ..]) || name.len() > MAX_NAME_BYTES {
+        return None;
+    }
+    if name == SPAN_TIME_NAMES[0] {
+        let parts = (event.fields())
+            .filter(|it| SPAN_TIME_NAMES.iter().any(|name| it.name.ends_with(name)));
+        return parts
+            .map(|part| read_value(part.value, None))
+            .sum::<Option<Micros>>()
+            .filter(|it| *it <= MAX_DURATION);
+    }
+    let Some(row) = find_logger_unit(name) else {
+        return read_field(name, field.value);
+    };
+    // A source's alias, such as `rt_ms`, states the unit.
+    let states_unit = |other: Field<'_>| {
+        other.value == field.value
+            && other.name != field.name
+            && read_field(other.name, other.value).is_some()
+    };
+    let unit = (row.integer_unit.filter(|_| !field.value.contains(&b'.'))).unwrap_or(row.unit);
+    read_value(field.value, Some(unit / 1e3)).filter(|_| !event.fields().any(states_unit))
+}
+
+pub(super) fn is_in_brackets(line: &[u8], value: &[u8]) -> bool {
     memchr::memmem::find_iter(line, value).any(|start| line[..start].ends_with(b"["))
 }
 
 fn read_field(name: &[u8], value: &[u8]) -> Option<Micros> {
-    // Rust's `tracing` nests all of an event's fields.
-    let name = name.strip_prefix(b"fields.").unwrap_or(name);
-    if !matches!(value, [b'0'..=b'9', ..] | [b'P', b'T', ..]) || name.len() > MAX_NAME_BYTES {
+    if name.len() > MAX_NAME_BYTES {
         return None;
-    }
-    if let Some((_, unit)) = (NAMES_WITH_UNIT.iter()).find(|row| row.0.as_bytes() == name) {
-        return read_value(value, Some(*unit));
     }
     let mut letters =
         (name.iter().filter(|byte| byte.is_ascii_alphanumeric())).map(u8::to_ascii_lowercase);
@@ -137,7 +199,9 @@ fn read_field(name: &[u8], value: &[u8]) -> Option<Micros> {
     };
     suffixes.find_map(|suffix| match suffix {
         _ if value.get(2) == Some(&b':') && !allows_colons() => None,
-        [] if buffer[..length] == *b"duration" => read_measured_value(value),
+        [] if matches!(&buffer[..length], b"duration" | b"dur" | b"totaltime") => {
+            read_measured_value(value)
+        }
         [] => read_value(value, None),
         _ => read_value(value, Some(find_unit(suffix)?)),
     })

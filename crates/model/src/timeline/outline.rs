@@ -1,5 +1,6 @@
 //! A trace's span tree and corrected times, which need no text. Timelines and the tests of calls both start from it.
 
+use super::access_lines::choose_datings;
 use super::clocks::Schedule;
 use super::first_error::list_first_error_lines;
 use super::named_spans::list_undecided_lines;
@@ -85,6 +86,7 @@ impl<'a> Outline<'a> {
         events.sort_unstable_by_key(get_file_position);
         let order = merge::interleave_overlapping_streams(&events);
         permute(&mut events, order);
+        choose_datings(&mut events);
         let mut tree = SpanTree::build(&events);
         let mut schedule = Schedule::new(&events, &tree, get_clock);
         if nesting::infer_parents(&events, &mut tree, &schedule) {

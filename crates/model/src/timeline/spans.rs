@@ -1,7 +1,9 @@
 //! The tree of a trace's spans.
 
 use super::clocks::Schedule;
-use super::unnamed_lines::{guess_calls, list_services_with_guessed_lines};
+use super::unnamed_lines::{
+    guess_calls, list_services_with_guessed_lines, list_spans_with_stray_lines,
+};
 use super::{OutlineEvent, SpanKey};
 use crate::record::{Line, Span};
 use foldhash::{HashMap, HashMapExt};
@@ -23,7 +25,7 @@ pub(super) struct TreeSpan {
     pub node: usize,
     pub parent: Option<usize>,
     pub proof: ParentProof,
-    /// Its service has several calls, and lines that name none. Any of those may belong to it.
+    /// Its service may have several calls, and has lines that name none. Any of those may belong to it.
     pub has_guessed_lines: bool,
     pub has_id: bool,
     /// It has no ID, and a line that states a duration is in the trace only by its request ID.
@@ -112,6 +114,10 @@ impl SpanTree {
             tree.node_lines.push(start..tree.line_spans.len());
         }
         tree.link_parents(lines);
+        for index in list_spans_with_stray_lines(lines, &tree) {
+            let span = &mut tree.spans[index];
+            (span.has_guessed_lines, span.proof) = (true, ParentProof::Inferred);
+        }
         tree
     }
 

@@ -1,7 +1,9 @@
 //! Assigns lines to the calls of a service that logs only its callers' span IDs, and those only in some lines.
 
-use super::{OutlineEvent, SpanKey};
+use super::spans::SpanTree;
+use super::{MAX_ORDINARY_OVERHANG, OutlineEvent, SpanKey};
 use foldhash::{HashMap, HashSet};
+use insitu_query::Micros;
 
 fn get_caller(line: &OutlineEvent) -> Option<SpanKey> {
     line.parent.filter(|_| line.span.is_none())
@@ -51,4 +53,46 @@ pub(super) fn list_services_with_guessed_lines(lines: &[OutlineEvent]) -> HashSe
         .map(|line| line.service)
         .filter(|service| services.contains(service)))
     .collect()
+}
+
+/// The spans of services that name one caller, whose first or last lines may be those of a call that names none, as
+/// after a crash. Such a line lies outside the events of the named caller, or among those of a span beside it.
+pub(super) fn list_spans_with_stray_lines(lines: &[OutlineEvent], tree: &SpanTree) -> Vec<usize> {
+    let is_candidate = |span: usize| !tree.spans[span].has_id && tree.spans[span].parent.is_some();
+    let mut span_lines: HashMap<usize, Vec<&OutlineEvent>> = HashMap::default();
+    for (line, span) in (lines.iter().zip(&tree.line_spans)).filter(|it| is_candidate(*it.1)) {
+        span_lines.entry(*span).or_default().push(line);
+    }
+    let has_stray_line = |span: usize, lines: &[&OutlineEvent]| {
+        let is_unnamed = |line: &&&OutlineEvent| line.parent.is_none();
+        let outer_lines =
+            (lines.iter().take_while(is_unnamed)).chain(lines.iter().rev().take_while(is_unnamed));
+        let times = outer_lines.map(|line| (line.time, line.time + line.resolution.as_micros()));
+        let (first, last) =
+            times.reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)))?;
+        let caller = tree.spans[span].parent?;
+        let get_extent = |other: usize| -> (Micros, Micros) {
+            let other = &tree.spans[other];
+            (
+                other.extent.0,
+                other.extent.1 + other.resolution.as_micros(),
+            )
+        };
+        let ((start, end), ancestors) = (
+            get_extent(caller),
+            HashSet::from_iter(std::iter::successors(Some(caller), |it| {
+                tree.spans[*it].parent
+            })),
+        );
+        let is_outside = (start - first).max(last - end) > MAX_ORDINARY_OVERHANG;
+        let mut others = (0..tree.spans.len()).filter(|it| tree.spans[*it].has_id && *it != caller);
+        Some(others.any(|other| {
+            let (start, end) = get_extent(other);
+            is_outside || !ancestors.contains(&other) && start < last && first < end
+        }))
+    };
+    let spans = span_lines
+        .iter()
+        .filter(|(span, lines)| has_stray_line(**span, lines) == Some(true));
+    spans.map(|(span, _)| *span).collect()
 }

@@ -195,6 +195,27 @@ fn durations_are_read_only_with_a_known_unit() {
             Some(41_250),
         ),
         ("2026-02-02 08:00:00,120 INFO took 3 samples", None),
+        (r#"{"msg":"done","grpc.time_ms":2500.5}"#, Some(2_500_500)),
+        (r#"{"latency":2500,"latency_human":"2.5µs"}"#, Some(3)),
+        (
+            "level=info msg=close time.busy=2ms time.idle=1.5s",
+            Some(1_502_000),
+        ),
+        (
+            "INFO Completed 503 Service Unavailable in 2500ms (Views: 1ms)",
+            Some(2_500_000),
+        ),
+        ("INFO HTTP GET / responded 200 in 12.5000 ms", Some(12_500)),
+        (
+            "INFO Task shop.mail[7] succeeded in 2.5s: None",
+            Some(2_500_000),
+        ),
+        ("INFO the job will be done in 30s", None),
+        ("WARN failed, retrying in 30s", None),
+        ("INFO finished in 3 regions", None),
+        ("level=info msg=done time-taken=5.250", Some(5_250_000)),
+        ("level=info msg=done time-taken=5", Some(5_000)),
+        ("level=info msg=done rt=250 rt_ms=250", Some(250_000)),
     ];
     let format = Arc::new(Format::new(&FormatConfig::default()).unwrap());
     for (text, expected_length) in cases {

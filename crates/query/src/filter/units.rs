@@ -1,7 +1,9 @@
 //! Comparisons with a duration on a field whose name has no unit. A plain number there has an unknown unit, unless the
-//! event also has the name with a unit, such as `took_ms` beside `took`.
+//! event also has the name with a unit, such as `took_ms` beside `took`, or a logger fixes the unit of the name.
 
 use super::{Compare, Filter, Predicate, Target, Test};
+use crate::duration::find_logger_unit;
+use crate::lazy_regex::LazyRegex;
 use crate::number::{CommaMeaning, Number};
 use std::ops::Bound::{Excluded, Unbounded};
 
@@ -32,21 +34,38 @@ impl Predicate {
     }
 }
 
+fn build_positive_filter(name: String) -> Filter {
+    let compare = Compare {
+        numbers: Some((Excluded(Number::Integer(0)), Unbounded)),
+        durations: None,
+        comma_meaning: CommaMeaning::List,
+        is_implied: true,
+        has_skipped_value: Default::default(),
+    };
+    Filter::Predicate(Predicate {
+        target: Target::Named(name),
+        test: Test::Compare(compare),
+    })
+}
+
+/// The unit that a logger fixes for the field `name`, and the filter for the events that have a number in that unit.
+pub(crate) fn build_logger_unit_filter(name: &str) -> Option<(f64, Filter)> {
+    let row = find_logger_unit(name.as_bytes())?;
+    let aliases = Filter::Or(list_unit_names(name).map(build_positive_filter).into());
+    let has_fraction = row.integer_unit.map(|_| {
+        Filter::Predicate(Predicate {
+            target: Target::Named(name.to_owned()),
+            test: Test::Regex(LazyRegex::parse(r"\.", false).expect("the regex is valid")),
+        })
+    });
+    let conditions = [Filter::Not(Box::new(aliases))]
+        .into_iter()
+        .chain(has_fraction);
+    Some((row.unit, Filter::And(conditions.collect())))
+}
+
 /// Matches the events whose field `name` is a positive number of an unknown unit.
 fn build_unknown_unit_filter(name: &str) -> Filter {
-    let is_positive = |name: String| {
-        let compare = Compare {
-            numbers: Some((Excluded(Number::Integer(0)), Unbounded)),
-            durations: None,
-            comma_meaning: CommaMeaning::List,
-            is_implied: true,
-            has_skipped_value: Default::default(),
-        };
-        Filter::Predicate(Predicate {
-            target: Target::Named(name),
-            test: Test::Compare(compare),
-        })
-    };
     // A pair such as `took=2.5 s` also has its bare number as a value.
     let has_unit = Filter::Predicate(Predicate {
         target: Target::Named(name.to_owned()),
@@ -59,11 +78,12 @@ fn build_unknown_unit_filter(name: &str) -> Filter {
         }),
     });
     let known = list_unit_names(name)
-        .map(is_positive)
+        .map(build_positive_filter)
         .into_iter()
-        .chain([has_unit]);
+        .chain([has_unit])
+        .chain(build_logger_unit_filter(name).map(|it| it.1));
     Filter::And(vec![
-        is_positive(name.to_owned()),
+        build_positive_filter(name.to_owned()),
         Filter::Not(Box::new(Filter::Or(known.collect()))),
     ])
 }

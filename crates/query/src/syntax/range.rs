@@ -6,7 +6,7 @@ use super::filter::combine_operands;
 use super::value::{build_filter, build_level_filter};
 use crate::Level;
 use crate::duration::{get_field_unit, parse_nanoseconds};
-use crate::filter::units::list_unit_names;
+use crate::filter::units::{build_logger_unit_filter, list_unit_names};
 use crate::filter::{Compare, Filter, Interval, Target, Test};
 use crate::number::{CommaMeaning, Number};
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
@@ -126,15 +126,28 @@ fn build_range_filter(target: Target, bounds: Interval<&str>) -> Result<Filter, 
         };
         Some(build_filter(Target::Named(name), Test::Compare(compare)))
     });
+    let logger_unit = build_logger_unit_filter(name).filter(|_| is_unit_missing);
+    let in_logger_unit = logger_unit.and_then(|(unit, has_unit)| {
+        let compare = Compare {
+            is_implied: true,
+            ..build_compare_in_unit(name, Some(unit), bounds)?
+        };
+        let passes = build_filter(target.clone(), Test::Compare(compare));
+        Some(Filter::And(vec![passes, has_unit]))
+    });
     let filters = [build_filter(target.clone(), Test::Compare(compare))]
         .into_iter()
-        .chain(implied);
+        .chain(implied)
+        .chain(in_logger_unit);
     Ok(combine_operands(filters.collect(), Filter::Or))
 }
 
 /// A unit at the end of the field's `name` converts between numbers and durations.
 fn build_compare(name: &str, bounds: Interval<&str>) -> Option<Compare> {
-    let unit = get_field_unit(name);
+    build_compare_in_unit(name, get_field_unit(name), bounds)
+}
+
+fn build_compare_in_unit(name: &str, unit: Option<f64>, bounds: Interval<&str>) -> Option<Compare> {
     if let Some(numbers) = convert_bounds(bounds, |text| Number::parse(text.as_bytes())) {
         let durations = convert_bounds(numbers, |number| Some((number.to_f64() * unit?).round()));
         return Some(Compare {

@@ -45,7 +45,7 @@ pub(super) fn convert_trace(trace: &Trace, summary: &Summary) -> Value {
         let parent = ancestors.last().map(
             |(id, _)| json!({ "refType": "CHILD_OF", "traceID": trace.trace_id, "spanID": id }),
         );
-        let (mut tags, mut warnings) = (list_span_tags(span, &events), Vec::new());
+        let (mut tags, mut warnings) = (list_span_tags(span, &events, &mut parser), Vec::new());
         // Grafana ignores warnings on the trace, so coverage goes on the root span.
         if index == 0 {
             warnings = describe_caveats(summary);
@@ -103,8 +103,9 @@ fn get_start_time(trace: &Trace) -> Micros {
     })
 }
 
-fn list_span_tags(span: &Span, events: &[&Line]) -> Vec<Value> {
-    let has_error = events.iter().any(|event| event.level >= Some(Level::Error));
+fn list_span_tags(span: &Span, events: &[&Line], parser: &mut EventParser) -> Vec<Value> {
+    let has_error = (events.iter())
+        .any(|event| event.level >= Some(Level::Error) || parser.has_server_error_status(event));
     let flags = [
         ("error", has_error),
         ("insitu.nesting_inferred", span.is_inferred),

@@ -1,6 +1,7 @@
 //! The parameters of `/api/traces`, read as Jaeger's query service reads them.
 
 use crate::error::ApiError;
+use insitu_model::timeline::STATUS_NAMES;
 use insitu_query::Micros;
 use insitu_query::duration::parse_nanoseconds;
 use insitu_query::filter::Target;
@@ -152,7 +153,7 @@ fn format_term(field: &str, value: &str) -> String {
 fn format_tag(field: &str, value: &str) -> String {
     let term = format_term(field, value);
     match (field, value, Target::from_name(field)) {
-        ("error", "true", _) => "level>=error".to_owned(),
+        ("error", "true", _) => format!("(level>=error or {}:5xx)", STATUS_NAMES.join(":5xx or ")),
         (_, _, Target::Named(_)) => term,
         _ => format!("({term} or {})", format_term(&format!(".{field}"), value)),
     }

@@ -15,7 +15,7 @@ use insitu_model::store::{
     FoundLines, LinePage, LineSearch, MAX_RUN_TUPLES, ParsedEvent, Snapshot, SnapshotReport,
     StepCounts, StepScan, Tuple, TupleRun, Work, get_log_id,
 };
-use insitu_model::timeline::find_logged_duration;
+use insitu_model::timeline::{find_logged_duration, get_event_resolution};
 use insitu_query::Micros;
 use insitu_query::filter::{Filter, Target};
 use insitu_query::ids::{Id, LoggedId, Rank};
@@ -127,7 +127,7 @@ impl SavedSnapshot {
     /// `saved` without what its own query has added.
     fn create_line(&self, saved: &Line, parsed: &ParsedEvent<'_>) -> Line {
         Line {
-            resolution: parsed.event.resolution,
+            resolution: get_event_resolution(parsed.event),
             duration: find_logged_duration(parsed.event),
             columns: self.get_fields().list_columns(parsed.event, parsed.source),
             steps: 0,
@@ -392,7 +392,7 @@ impl LinkSnapshot for SavedSnapshot {
                     fingerprint: logged.id.fingerprint,
                     time: parsed.time,
                     steps,
-                    resolution: parsed.event.resolution,
+                    resolution: get_event_resolution(parsed.event),
                     origin: TupleOrigin {
                         rank: logged.id.rank,
                         is_same_event: index > 0,

@@ -184,13 +184,30 @@ impl Evaluator {
                     None => absence,
                 };
                 let operand = evaluate(right);
+                // A measurement may prove a short duration that holds in true time. It removes no match.
+                let is_refuted = matches!(**right, Expression::MinDuration(bound) if {
+                    let events = self.correct_times(operands.required);
+                    let errors = (0, -self.timing.clock_tolerance);
+                    self.measured_spread.is_some()
+                        && operand.min == Some(Possible)
+                        && test_duration(&events, operands.allowed, bound, errors).is_none()
+                });
                 let negation = Bounds {
                     min: negate(operand.max, operands.absence.min),
-                    max: negate(operand.min, operands.absence.max),
+                    max: negate(operand.min.filter(|_| !is_refuted), operands.absence.max),
                 };
                 combine(evaluate(left), negation, Ord::min)
             }
         }
+    }
+
+    /// `events` at their true times.
+    fn correct_times(&self, events: &[Occurrence]) -> Vec<Occurrence> {
+        let offsets = &self.timing.clock_offsets;
+        Vec::from_iter(events.iter().map(|event| Occurrence {
+            time: event.time - offsets.get(event.node as usize).unwrap_or(&0),
+            ..*event
+        }))
     }
 
     fn evaluate_sequence(&self, sequence: &Expression, operands: &Operands<'_>) -> Bounds {
@@ -239,16 +256,7 @@ impl Evaluator {
             max = evaluate(operands.allowed, self.clock_skew + widening, true);
         }
         if max == Some(Possible) {
-            let correct_time = |event: &Occurrence| Occurrence {
-                time: event.time
-                    - self
-                        .timing
-                        .clock_offsets
-                        .get(event.node as usize)
-                        .unwrap_or(&0),
-                ..*event
-            };
-            let corrected: Vec<_> = operands.allowed.iter().map(correct_time).collect();
+            let corrected = self.correct_times(operands.allowed);
             max = max.max(evaluate(&corrected, -tolerance, true));
         }
         Bounds { min, max }

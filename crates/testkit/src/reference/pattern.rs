@@ -4,7 +4,7 @@ use super::filter::Filter;
 use super::spans::{Call, SpanBound, SpanIds};
 use crate::Query;
 use crate::answer::Certainty;
-use crate::time::{Micros, SECOND};
+use crate::time::{MILLISECOND, Micros};
 use std::ops::{Range, RangeInclusive};
 
 /// The bit of [`Occurrence::steps`] for an event that counts toward its trace's duration.
@@ -123,9 +123,11 @@ impl Pattern {
     }
 }
 
-/// Whether the trace of `events` takes at least `bound`. It certainly does if it does under any resolution and
-/// `clock_skew`. It may if it does as logged, plus `clock_error` between two nodes. The skew adds to that only if the time
-/// between nodes is certainly longer than any that `local_events` have on one node. One such event has no known duration.
+/// Whether the trace of `events` takes at least `bound`, from the first start of stated work to the last event. It certainly
+/// does if it does under any resolution and `clock_skew`. It may if it does under some resolution, plus `clock_error`
+/// between two nodes. The skew adds to that unless the `local_events` of one node enclose all `events`. One such event has no known duration.
+///
+/// The reference knows no access lines, which are the only ones that may count by less than their whole second.
 pub fn test_duration(
     events: &[Occurrence],
     local_events: &[Occurrence],
@@ -144,30 +146,17 @@ pub fn test_duration(
         return Some(Certainty::Certain);
     }
     let is_queued = least > measure_least_duration(&local_events, Micros::MAX / 2);
-    let is_access_line = |event: &Occurrence| event.resolution >= SECOND && event.states_duration;
+    let has_several_nodes = events.iter().any(|event| event.node != events[0].node);
+    let is_enclosed = match clock_error.abs() > clock_skew {
+        true => clock_error < 0,
+        false => {
+            (local_events.iter()).any(|event| encloses_all(&local_events, event.node, &events))
+        }
+    };
+    let skew = clock_skew * Micros::from(is_queued || has_several_nodes && !is_enclosed);
     let may_reach_bound = |first: &Occurrence, last: &Occurrence| {
-        let is_in_set = |event: &Occurrence, other: &Occurrence| match is_access_line(event) {
-            true => other.stream == event.stream,
-            false => other.stream == event.stream || !is_access_line(other),
-        };
-        // An event is paired with itself only if it is not alone.
-        let has_full_bounds = match std::ptr::eq(first, last) {
-            true => {
-                events
-                    .iter()
-                    .filter(|other| is_in_set(first, other))
-                    .count()
-                    > 1
-            }
-            false => is_in_set(first, last),
-        };
         let error = clock_error * Micros::from(first.node != last.node);
-        let most = last.time + last.resolution - 1 - first.time;
-        let logged = match has_full_bounds {
-            true => most,
-            false => last.time - (first.time + first.resolution - 1),
-        };
-        logged + error >= bound || is_queued && most + clock_skew >= bound
+        measure_most_duration(first, last) + error + skew >= bound
     };
     let is_unknown =
         local_events.len() < 2 && !local_events.iter().any(|event| event.states_duration);
@@ -176,14 +165,49 @@ pub fn test_duration(
     .then_some(Certainty::Possible)
 }
 
-/// The longest time that certainly lies between two of `events`, or the longest logged duration.
+/// The longest time from the start of what `first` reports to `last`.
+fn measure_most_duration(first: &Occurrence, last: &Occurrence) -> Micros {
+    match std::ptr::eq(first, last) {
+        true => first.logged_duration,
+        false => last.time + last.resolution - 1 - (first.time - first.logged_duration),
+    }
+}
+
+/// Whether `events` lie within the `local_events` of `node`, or up to 10 ms outside them if no node's take longer.
+fn encloses_all(local_events: &[&Occurrence], node: u32, events: &[&Occurrence]) -> bool {
+    let measure_node = |events: &[&Occurrence], node: u32| {
+        let own = events.iter().filter(|event| event.node == node);
+        let pairs = own
+            .clone()
+            .flat_map(|first| own.clone().map(|last| measure_most_duration(first, last)));
+        pairs.max().unwrap_or(0)
+    };
+    let length = measure_node(local_events, node) + MILLISECOND;
+    let is_longest = events
+        .iter()
+        .all(|event| measure_node(events, event.node) <= length);
+    let tolerance = 10 * MILLISECOND * Micros::from(is_longest);
+    let own = local_events.iter().filter(|event| event.node == node);
+    events.iter().all(|event| {
+        let (start, end) = (
+            event.time - event.logged_duration,
+            event.time + event.resolution,
+        );
+        event.node == node
+            || (own.clone()).any(|it| it.time - it.logged_duration <= start + tolerance)
+                && (own.clone()).any(|it| it.time + it.resolution >= end - tolerance)
+    })
+}
+
+/// The longest time that certainly lies between the start of what one of `events` reports and another.
 fn measure_least_duration(events: &[&Occurrence], clock_skew: Micros) -> Micros {
     let mut duration = 0;
     for first in events {
         duration = duration.max(first.logged_duration);
+        let start = first.time + first.resolution - 1 - first.logged_duration;
         for last in events {
             let skew = clock_skew * Micros::from(first.node != last.node);
-            duration = duration.max(last.time - (first.time + first.resolution - 1) - skew);
+            duration = duration.max(last.time - start - skew);
         }
     }
     duration

@@ -48,8 +48,12 @@ impl TrueSpan {
         (events.into_iter()).filter_map(|(is_logged, event)| is_logged.then_some(event))
     }
 
-    pub fn get_first_time(&self) -> Micros {
-        self.list_events().next().unwrap().0
+    /// The earliest time that its lines show.
+    pub fn get_logged_start(&self) -> Micros {
+        match self.states_duration {
+            true => self.start,
+            false => self.list_events().next().unwrap().0,
+        }
     }
 }
 
@@ -185,6 +189,28 @@ impl Request {
         });
         lines.sort_by_key(|line| line.key.time);
         (lines.iter_mut().zip(0..)).for_each(|(line, position)| line.position = position);
+        lines
+    }
+
+    /// Like [`Self::merge_leaves`], but only the first leaf logs its last line, which names its parent (bug 2086). The
+    /// leaves of that one's ancestors are left out, since only the timing can tell their lines from its own.
+    pub fn crash_leaves(&mut self) -> Vec<Line> {
+        self.offsets = [0; NODE_COUNT];
+        self.spans
+            .iter_mut()
+            .for_each(|span| span.logs_start = true);
+        let mut lines = self.merge_leaves();
+        let first = (0..self.spans.len()).find(|it| self.is_leaf(*it)).unwrap();
+        let is_beside = |span: usize| {
+            self.list_ancestors(first)
+                .all(|it| Some(it) != self.spans[span].parent)
+        };
+        lines.retain(|line| {
+            let span = get_true_span(line);
+            !self.is_leaf(span)
+                || span == first
+                || is_beside(span) && line.content.get_parent_span_id().is_none()
+        });
         lines
     }
 

@@ -1,9 +1,10 @@
 //! Timelines of generated requests against their truth: what is certain is true, and what is true is possible.
 
+mod access_lines;
 mod generator;
 
 use crate::{create_context, create_event};
-use generator::{Request, SpanIds, get_true_span};
+use generator::{Request, SpanIds, TrueSpan, get_true_span};
 use insitu_join::{Clocks, TraceEvent, Verdict, find_match_with_spans, measure_duration};
 use insitu_model::facts::encode_stated_duration;
 use insitu_model::record::Line;
@@ -112,8 +113,13 @@ fn check_verdict(verdict: Option<Verdict>, is_true: bool, context: &dyn Fn() -> 
 
 /// Tests bounds on both sides of the true `duration`, and returns whether all are decided.
 #[track_caller]
-fn check_duration(request: &Request, (span, prefix): (usize, &str), duration: Micros) -> bool {
-    let (lines, clocks) = (request.list_lines(), request.get_clocks());
+fn check_duration(
+    request: &Request,
+    lines: &[Line],
+    (span, prefix): (usize, &str),
+    duration: Micros,
+) -> bool {
+    let clocks = request.get_clocks();
     let mut is_decided = true;
     for bound in [
         duration * 3 / 4 - 3 * MILLISECOND,
@@ -125,7 +131,7 @@ fn check_duration(request: &Request, (span, prefix): (usize, &str), duration: Mi
                 (bound / MILLISECOND).max(1)
             );
             if bound >= MILLISECOND {
-                let verdict = find_verdict(&lines, &clocks, &pattern, &[span]);
+                let verdict = find_verdict(lines, &clocks, &pattern, &[span]);
                 is_decided &= check_verdict(verdict, is_true, &|| {
                     format!("{pattern} of {span} in {request:?}")
                 });
@@ -143,15 +149,10 @@ fn true_durations_are_within_their_bounds() {
         let spans = &request.spans;
         let has_true_clocks = request.is_measured || request.offsets.iter().all(|it| *it == 0);
         let is_exact = request.is_precise() && request.offsets.iter().all(|it| *it == 0);
-        let root = &spans[0];
+        let (root, lines) = (&spans[0], request.list_lines());
         if root.logs_start || root.states_duration || request.is_precise() && has_true_clocks {
-            let event_times = spans.iter().map(|span| span.get_first_time());
-            let stated = spans
-                .iter()
-                .filter(|span| span.states_duration)
-                .map(|it| it.end - it.start);
-            let duration = stated.fold(root.end - event_times.min().unwrap(), Micros::max);
-            let is_decided = check_duration(&request, (0, "and "), duration);
+            let duration = root.end - spans.iter().map(TrueSpan::get_logged_start).min().unwrap();
+            let is_decided = check_duration(&request, &lines, (0, "and "), duration);
             assert!(is_decided || !(is_exact && root.logs_start), "{request:?}");
         }
         for (index, span) in spans.iter().enumerate() {
@@ -161,14 +162,13 @@ fn true_durations_are_within_their_bounds() {
             if has_start || span.logs_after_reply && has_true_start {
                 let subtree =
                     (0..spans.len()).filter(|it| request.list_ancestors(*it).any(|it| it == index));
-                let starts = subtree
-                    .map(|it| &spans[it])
-                    .map(|it| match it.states_duration {
-                        true => it.start,
-                        false => it.get_first_time(),
-                    });
-                let is_decided =
-                    check_duration(&request, (index, "span_"), span.end - starts.min().unwrap());
+                let starts = subtree.map(|it| spans[it].get_logged_start());
+                let is_decided = check_duration(
+                    &request,
+                    &lines,
+                    (index, "span_"),
+                    span.end - starts.min().unwrap(),
+                );
                 assert!(
                     is_decided || !(is_exact && has_start && has_true_start),
                     "{index} in {request:?}"
@@ -184,6 +184,7 @@ fn certain_calls_are_true_and_true_calls_are_possible() {
         let mut request = Request::generate(seed);
         let lines = match seed % 4 {
             0 => request.merge_leaves(),
+            1 if seed % 8 == 1 => request.crash_leaves(),
             _ => request.list_lines(),
         };
         let clocks = request.get_clocks();

@@ -23,7 +23,8 @@ impl NodeSnapshot {
             let undecided = Filter::And(conditions);
             let detail = format!(
                 "`{name}` has numbers without a unit: compare it with a plain number, or state the unit \
-                 in the source, as in fields = {{ {name}_ms = \"{name}\" }}"
+                 in the source, as in fields = {{ {name}_ms = \"{name}\" }} if it is milliseconds, \
+                 and else with `_seconds`, `_us` or `_ns`"
             );
             self.check_once(format!("{undecided:?}"), window, || {
                 // By path, since threads visit the files in any order: the times, and whether the result has an event.
