@@ -5,6 +5,7 @@
 
 use crate::clocks::{Clocks, TraceEvent};
 use crate::constraints::{PairTest, iterate_constraints};
+use insitu_query::Micros;
 use insitu_query::pattern::Sequence;
 
 /// A match of more events stays possible.
@@ -92,12 +93,16 @@ fn is_one_file(first: &TraceEvent, second: &TraceEvent) -> bool {
     (first.node, first.get_queue()) == (second.node, second.get_queue())
 }
 
+/// The timestamp, unless the event is certainly later.
+fn get_write_time(event: &TraceEvent) -> Micros {
+    event.time.max(event.get_start())
+}
+
 fn is_monotonic(events: &[TraceEvent]) -> bool {
     let mut events = events.to_vec();
     events.sort_unstable_by_key(|event| (event.node, event.get_queue(), event.position));
-    let get_time = |event: &TraceEvent| event.time.max(event.get_start());
     (events.array_windows())
-        .all(|[first, second]| !is_one_file(first, second) || get_time(first) <= get_time(second))
+        .all(|[first, second]| !is_one_file(first, second) || get_write_time(first) <= get_write_time(second))
 }
 
 impl ChainSearch<'_> {
@@ -170,7 +175,7 @@ impl ChainSearch<'_> {
 /// For two events whose operands of `then` are not adjacent.
 fn may_precede(clocks: &Clocks, first: &TraceEvent, second: &TraceEvent) -> bool {
     (clocks.test_pair(PairTest::ORDER, first, second)).is_possible
-        || is_one_file(first, second) && second.time > first.time
+        || is_one_file(first, second) && get_write_time(second) > get_write_time(first)
 }
 
 /// Whether the operands of `then` that are not adjacent can be in order. Each of `chosen` has the index of its operand.

@@ -52,6 +52,7 @@ fn has_file_order(first: &TraceEvent, second: &TraceEvent) -> bool {
 /// Whether the groups that are not adjacent can be in order, unless a file's order contradicts its timestamps.
 fn is_consistent(events: &[TraceEvent], clocks: &Clocks, chosen: &[(usize, usize)]) -> bool {
     let (mut has_inversion, mut is_ordered) = (false, true);
+    let get_time = |event: &TraceEvent| event.time - get_interval(event).0.min(0);
     for &(first_group, first) in chosen {
         for &(group, second) in chosen {
             let (first, second) = (&events[first], &events[second]);
@@ -60,7 +61,7 @@ fn is_consistent(events: &[TraceEvent], clocks: &Clocks, chosen: &[(usize, usize
             has_inversion |= group == first_group + 1 && is_one_file && !is_timely;
             is_ordered &= group <= first_group + 1
                 || match is_one_file {
-                    true => first.position < second.position || first.time < second.time,
+                    true => first.position < second.position || get_time(first) < get_time(second),
                     false => is_timely,
                 };
         }
