@@ -101,8 +101,9 @@ fn get_write_time(event: &TraceEvent) -> Micros {
 fn is_monotonic(events: &[TraceEvent]) -> bool {
     let mut events = events.to_vec();
     events.sort_unstable_by_key(|event| (event.node, event.get_queue(), event.position));
-    (events.array_windows())
-        .all(|[first, second]| !is_one_file(first, second) || get_write_time(first) <= get_write_time(second))
+    (events.array_windows()).all(|[first, second]| {
+        !is_one_file(first, second) || get_write_time(first) <= get_write_time(second)
+    })
 }
 
 impl ChainSearch<'_> {

@@ -91,8 +91,11 @@ impl GeneralSearch {
         if events.len() > small_search::MAX_EVENTS && !has_calls {
             large_search::find(sequence, events, clocks, max_skew, &mut Vec::new())?;
         }
-        let lengths =
-            (events.iter()).map(|event| event.get_end().saturating_sub(event.get_start()));
+        let lengths = (events.iter()).map(|event| {
+            event
+                .get_end()
+                .saturating_sub(event.get_start().min(event.time))
+        });
         let max_length = lengths.max().unwrap_or(0);
         let is_one_node = events.iter().all(|event| event.node == events[0].node);
         let max_skew = if is_one_node { 0 } else { max_skew };
