@@ -12,8 +12,9 @@ pub(crate) mod returned_lines;
 mod run_coverage;
 
 use crate::runner::{Runner, Stop};
+use insitu_model::coverage::Round;
 use insitu_model::follow::{FollowPoll, ReceivedPoll};
-use insitu_model::record::{Line, Record, Status, Summary};
+use insitu_model::record::{Line, Progress, Record, Status, Summary};
 use insitu_model::request::{Operation, Request};
 use insitu_protocol::runtime::to_micros;
 use insitu_query::Micros;
@@ -22,8 +23,10 @@ use known_files::KnownFiles;
 use left_out_lines::LeftOutLines;
 use line_batches::LineBatches;
 use returned_lines::{ReturnedLines, get_file_key};
-use run_coverage::RunCoverage;
+use run_coverage::{RunCoverage, has_answered};
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tokio_util::sync::CancellationToken;
 
@@ -32,6 +35,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const LAST_POLL_TIMEOUT: Duration = Duration::from_secs(3);
 /// If that poll does not finish, and the last one began longer ago, the result is truncated.
 const MAX_POLL_AGE: Micros = 10 * SECOND;
+/// A client's clock that is this close to those of the nodes counts as right.
+const MAX_START_ERROR: Micros = SECOND;
 /// The number of lines that a poll holds in memory to reverse them.
 const BATCH_LINE_COUNT: u64 = 20_000;
 
@@ -43,6 +48,9 @@ struct Follower<'a> {
     coverage: RunCoverage,
     known_files: KnownFiles,
     left_out_lines: LeftOutLines,
+    /// The limit of the first search may have left out lines of this window on these nodes, which no search has returned yet.
+    start_window: Window,
+    unfetched_nodes: BTreeSet<String>,
     returned_lines: ReturnedLines,
     /// The number of events of which any line was returned.
     returned_count: u64,
@@ -57,7 +65,17 @@ struct Reply {
 }
 
 async fn run_search(runner: &Runner<'_>, request: Request) -> Result<Reply, Stop> {
+    run_watched_search(runner, request, &AtomicBool::default()).await
+}
+
+/// Sets `has_record` if a coordinator sends anything, also if it then fails.
+async fn run_watched_search(
+    runner: &Runner<'_>,
+    request: Request,
+    has_record: &AtomicBool,
+) -> Result<Reply, Stop> {
     let add_record = |(batches, line_count): &mut (LineBatches, u64), record| {
+        has_record.store(true, Relaxed);
         if let Record::Line(line) = record {
             batches.add_line(line, BATCH_LINE_COUNT);
             *line_count += 1;
@@ -71,6 +89,40 @@ async fn run_search(runner: &Runner<'_>, request: Request) -> Result<Reply, Stop
     })
 }
 
+/// Waits out an outage only once a coordinator has run the search, so a wrong config fails at once.
+async fn run_first_search(runner: &Runner<'_>, request: Request) -> Result<Reply, Stop> {
+    let has_record = AtomicBool::default();
+    match run_watched_search(runner, request.clone(), &has_record).await {
+        Err(Stop::Failed(error)) if error.is_outage() && has_record.load(Relaxed) => {
+            let progress = Progress {
+                round: Round::Count,
+                finished_node_count: 0,
+                node_count: 0,
+                waiting_for: Vec::new(),
+                notices: vec![format!("{error}; trying again")],
+            };
+            let runner = Runner {
+                outage_progress: Some(&progress),
+                ..*runner
+            };
+            run_search(&runner, request).await
+        }
+        result => result,
+    }
+}
+
+/// `start`, by the client's clock, moved into the bounds that the nodes' snapshots give it. The `first` search took `duration`.
+fn correct_start(start: Micros, first: &Summary, duration: Micros) -> Micros {
+    let ranges = (first.coverage.nodes.iter()).filter_map(|node| node.ranges.last());
+    let ends = ranges.map(|range| range.until);
+    let mut ends = Vec::from_iter(ends.filter(|&end| end < first.coverage.window.until));
+    ends.sort_unstable();
+    match ends.get(ends.len() / 2) {
+        Some(&end) => start.clamp(end - duration - MAX_START_ERROR, end + MAX_START_ERROR),
+        None => start,
+    }
+}
+
 /// Returns when it is interrupted, with the coverage of the whole window as of the last finished poll.
 pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Summary, Stop> {
     let Operation::Search { .. } = &request.operation else {
@@ -82,7 +134,7 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
     (request.options.lists_files, request.options.revisions) = (true, false);
     let mut first_request = request.clone();
     first_request.options.follow = Some(Box::default());
-    let first = run_search(runner, first_request).await?;
+    let first = run_first_search(runner, first_request).await?;
     if first.summary.status > Status::Partial {
         for lines in first.batches.into_batches() {
             (runner.send(lines?.into_iter().map(Record::Line).collect())).await?;
@@ -91,18 +143,28 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
     }
     let mut summary = first.summary.clone();
     let oldest_time = first.batches.last_batch.last().map(|line| line.key.time);
+    let duration = to_micros(started.elapsed());
+    let node_start = correct_start(start, &summary, duration);
+    let left_out_lines = LeftOutLines::new(
+        request.options.limit,
+        &summary,
+        first.line_count,
+        (oldest_time, node_start),
+    );
+    let limited_nodes = (summary.coverage.nodes.iter())
+        .filter(|node| left_out_lines.line_count > 0 && has_answered(node));
     let mut follower = Follower {
         request: &request,
         started,
         poll_number: 0,
         coverage: RunCoverage::new(&summary, start),
         known_files: KnownFiles::default(),
-        left_out_lines: LeftOutLines::new(
-            request.options.limit,
-            &summary,
-            first.line_count,
-            (oldest_time, start),
-        ),
+        start_window: Window {
+            since: node_start.max(request.window.since),
+            until: (node_start + duration).max(request.window.since) + MINUTE,
+        },
+        unfetched_nodes: limited_nodes.map(|node| node.node.clone()).collect(),
+        left_out_lines,
         returned_lines: ReturnedLines::default(),
         returned_count: 0,
     };
@@ -112,7 +174,7 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
         ..*runner
     };
     follower.send_reply(runner, first, true).await?;
-    follower.send_lines_since_start(runner, start).await?;
+    follower.send_lines_since_start(runner).await?;
     let mut poll_time = start;
     while (runner
         .interrupt
@@ -121,15 +183,24 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
         .is_some()
     {
         let time = get_current_time();
-        let reply = run_search(runner, follower.build_poll(false)).await?;
+        let reply = match run_search(runner, follower.build_poll(false)).await {
+            Err(Stop::Failed(error)) if error.is_outage() && runner.interrupt.is_cancelled() => {
+                break;
+            }
+            result => result?,
+        };
         if reply.summary.status > Status::Partial && runner.interrupt.is_cancelled() {
             break;
         }
         follower.accept_poll(runner, reply, time).await?;
+        follower.send_lines_since_start(runner).await?;
         poll_time = time;
     }
     let interrupt_time = get_current_time();
     let is_finished = follower.run_last_poll(runner).await?;
+    for node in &follower.unfetched_nodes {
+        (follower.coverage).add_unfetched_gap(node, follower.start_window);
+    }
     follower.coverage.update_summary(&mut summary);
     if !is_finished {
         describe_unfinished_poll(&mut summary, poll_time, interrupt_time);
@@ -213,22 +284,19 @@ impl Follower<'_> {
     }
 
     /// Sends the lines that are dated from `start` on, and that the limit has left out because a node took its first snapshot
-    /// later, or because others are dated further ahead.
-    async fn send_lines_since_start(
-        &mut self,
-        runner: &Runner<'_>,
-        start: Micros,
-    ) -> Result<(), Stop> {
-        if self.left_out_lines.line_count == 0 {
+    /// later, or because others are dated further ahead. No poll returns them, so this is repeated until each node has answered.
+    async fn send_lines_since_start(&mut self, runner: &Runner<'_>) -> Result<(), Stop> {
+        if !(self.unfetched_nodes.iter()).any(|node| self.coverage.is_current(node)) {
             return Ok(());
         }
         let mut request = self.request.clone();
-        request.options.limit = None;
-        request.window = Window {
-            since: start.max(request.window.since),
-            until: get_current_time().max(request.window.since) + MINUTE,
-        };
+        (request.options.limit, request.window) = (None, self.start_window);
         let reply = run_search(runner, request).await?;
+        for node in &reply.summary.coverage.nodes {
+            if reply.summary.status <= Status::Partial && has_answered(node) {
+                self.unfetched_nodes.remove(&node.node);
+            }
+        }
         self.send_reply(runner, reply, false).await
     }
 

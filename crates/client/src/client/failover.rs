@@ -39,6 +39,8 @@ const MAX_CONCURRENT_ATTEMPTS: usize = 16;
 /// The client fails once every coordinator that it may try has been silent for this long, or for the query's timeout
 /// plus [`MAX_ROUND_TRIP`].
 const MAX_SILENCE: Duration = Duration::from_secs(10);
+/// The same after an interrupt, for a coordinator that has not yet answered.
+const MAX_INTERRUPTED_SILENCE: Duration = Duration::from_secs(2);
 /// A later attempt gets the rest of the timeout, but at least this.
 const MIN_RETRY_TIMEOUT: Micros = SECOND;
 const MAX_REJECTIONS: usize = 3;
@@ -319,11 +321,16 @@ impl Failover {
         let max_silence = MAX_SILENCE
             .min(to_duration(options.timeout) + MAX_ROUND_TRIP)
             .max(to_duration(options.stall_timeout.unwrap_or(0)));
-        if self
-            .race
-            .attempts
-            .iter()
-            .any(|attempt| attempt.silence < max_silence)
+        let get_max_silence = |attempt: &Attempt| match attempt.phase {
+            Phase::Connecting { .. } | Phase::AwaitingFirstMessage { .. }
+                if self.interrupt.is_cancelled() =>
+            {
+                MAX_INTERRUPTED_SILENCE
+            }
+            _ => max_silence,
+        };
+        if (self.race.attempts.iter())
+            .any(|attempt| attempt.silence < get_max_silence(&attempt.key))
         {
             return Ok(());
         }

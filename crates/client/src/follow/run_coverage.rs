@@ -206,6 +206,23 @@ impl RunCoverage {
             .is_some()
     }
 
+    /// Whether the last poll has arrived whole from `node`.
+    pub fn is_current(&self, node: &str) -> bool {
+        (self.nodes.get(node)).is_some_and(|node| node.received == Some(self.poll))
+    }
+
+    /// Records that the limit may have left out lines of `node` in `window`.
+    pub fn add_unfetched_gap(&mut self, node: &str, window: Window) {
+        let state = self.nodes.entry(node.to_owned()).or_default();
+        state.permanent_gaps.push(Gap {
+            window,
+            reason: GapReason::Unreachable,
+            path: None,
+            round: Some(Round::Fetch),
+            detail: Some("its lines from the follower's start could not be fetched".into()),
+        });
+    }
+
     /// Whether the last poll has every new match in the file of `line`.
     pub fn has_whole_file(&self, line: &Line) -> bool {
         self.nodes.get(line.key.node.as_str()).is_some_and(|node| {

@@ -105,13 +105,17 @@ impl Leaf {
 
     /// Returns the cursors from which `poll` starts.
     fn begin_poll(&self, state: &mut FollowerState, poll: &FollowPoll) -> Option<Arc<Cursors>> {
-        let is_loaded = state.latest_number.is_none();
-        if is_loaded {
+        if state.latest_number.is_none() {
             state.pending = self.load_cursors();
+            state.latest_number = state.pending.as_ref().map(|it| it.number);
         }
         if state.latest_number < Some(poll.number) {
             state.latest_number = Some(poll.number);
-            match poll.get_received_poll(&self.resources.config.node) {
+            let received = poll.get_received_poll(&self.resources.config.node);
+            // After a restart, the follower may have received another attempt at this poll, or a later poll.
+            state.is_frozen = received.is_some() && !state.has_begun_poll;
+            state.has_begun_poll = true;
+            match received {
                 None => (state.received, state.saved) = (None, None),
                 Some(received) => {
                     if let Some(pending) = state.pending.take_if(|it| it.number <= received.number)
@@ -121,15 +125,9 @@ impl Leaf {
                     }
                 }
             }
-            state.pending.take_if(|it| it.number != poll.number);
+            state.pending = None;
         }
-        let cursors = state.received.as_ref().map(|it| it.cursors.clone());
-        // Before a restart, another attempt at this poll may have had an earlier snapshot.
-        if let Some(cursors) = cursors.clone().filter(|_| is_loaded) {
-            let number = poll.number;
-            state.pending = Some(PollCursors { number, cursors });
-        }
-        cursors
+        state.received.as_ref().map(|it| it.cursors.clone())
     }
 
     /// False if another attempt at `poll` has set its cursors first.
@@ -154,7 +152,7 @@ impl Leaf {
         true
     }
 
-    /// Adds the gap of lost cursors to `report`, and makes the next poll read the files again in which a read has failed.
+    /// Adds the gap of lost cursors to `report`, and makes the next poll read the files again that this attempt could not read or list.
     pub(super) fn amend_poll_report(&self, report: &mut SnapshotReport) {
         let Some((open, poll)) = self.poll.get().zip(self.request.options.follow.as_deref()) else {
             return;
@@ -166,13 +164,26 @@ impl Leaf {
             round: None,
             detail: Some("the node has lost the follower's cursors and continues by time, so late lines may be missing".into()),
         }));
-        let generations = self.get_snapshot().list_unread_generations();
+        let mut generations = self.get_snapshot().list_unread_generations();
         let state = &mut *open.state.lock();
-        let Some(pending) = (state.pending.as_mut())
-            .filter(|it| it.number == poll.number && !generations.is_empty())
-        else {
+        let Some(pending) = (state.pending.as_mut()).filter(|it| it.number == poll.number) else {
             return;
         };
+        if !Arc::ptr_eq(&pending.cursors, &open.end) {
+            let find_position =
+                |cursors: &Cursors, id| cursors.files.get(id).map(|it| (it.length, it.end));
+            generations.extend(pending.cursors.files.keys().filter(|&id| {
+                let start = open
+                    .start
+                    .as_ref()
+                    .and_then(|start| find_position(start, id));
+                find_position(&open.end, id) == start
+                    && find_position(&pending.cursors, id) != start
+            }));
+        }
+        if generations.is_empty() {
+            return;
+        }
         let files = &mut Arc::make_mut(&mut pending.cursors).files;
         for id in generations {
             files.remove(&id);
@@ -273,6 +284,6 @@ impl Leaf {
 impl FollowerState {
     /// Also true for an outdated attempt, whose reply the follower no longer waits for.
     fn has_pending(&self, poll: &FollowPoll) -> bool {
-        self.pending.is_some() || self.latest_number != Some(poll.number)
+        self.pending.is_some() || self.is_frozen || self.latest_number != Some(poll.number)
     }
 }

@@ -83,6 +83,8 @@ pub async fn run_and_print(
     output: &OutputArguments,
     connection: ConnectionArguments,
 ) -> anyhow::Result<ExitStatus> {
+    // Reading a saved result can take long, and only the default handler ends that.
+    let early_signals = (connection.from.is_none()).then(|| signal(SignalKind::interrupt()));
     let (client, credential_expiry) = connection.create_client().await?;
     if let Some(scope) = client.get_saved_scope() {
         scope.fill_window(&mut query.request.window);
@@ -109,7 +111,7 @@ pub async fn run_and_print(
 
     let interrupt = CancellationToken::new();
     tokio::spawn(handle_interrupts(
-        signal(SignalKind::interrupt())?,
+        early_signals.unwrap_or_else(|| signal(SignalKind::interrupt()))?,
         interrupt.clone(),
     ));
     let (sender, receiver) = mpsc::channel(1);
