@@ -99,8 +99,13 @@ async fn run_first_search(runner: &Runner<'_>, request: Request) -> Result<Reply
                 finished_node_count: 0,
                 node_count: 0,
                 waiting_for: Vec::new(),
-                notices: vec![format!("{error}; trying again")],
+                notices: Vec::new(),
             };
+            let first_progress = Progress {
+                notices: vec![format!("{error}; trying again")],
+                ..progress.clone()
+            };
+            runner.send(vec![Record::Progress(first_progress)]).await?;
             let runner = Runner {
                 outage_progress: Some(&progress),
                 ..*runner

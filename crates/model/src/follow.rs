@@ -108,7 +108,7 @@ pub struct FileCursor {
     pub stream_path: String,
     /// Of its events, as far as they are known.
     pub times: Window,
-    /// The result of each test of a path or a service in the filter.
+    /// The result of each test of a path, a service or a pod's label in the filter.
     pub name_verdicts: Vec<bool>,
     /// Its path rules out a match, so it is not read.
     pub is_excluded: bool,

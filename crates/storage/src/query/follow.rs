@@ -28,6 +28,9 @@ fn list_name_verdicts(filter: &Filter, fields: &SourceFields) -> Vec<bool> {
     let verdicts = predicates.filter_map(|predicate| match predicate.target {
         Target::Path => Some(predicate.test.matches(fields.path.as_bytes())),
         Target::Service => Some(predicate.test.matches(fields.service.as_bytes())),
+        ref target if target.is_pod_label() => {
+            Some((target.get_source_value(fields)).is_some_and(|it| predicate.test.matches(it)))
+        }
         _ => None,
     });
     verdicts.collect()
