@@ -133,16 +133,21 @@ impl Identity {
         if file.compression.is_some() {
             return;
         }
-        let max_span_count = match find_timed_line_end(&file.head) {
-            Some(_) => MAX_DATED_SPAN_COUNT,
-            None => MAX_UNDATED_SPAN_COUNT,
+        let is_dated = find_timed_line_end(&file.head).is_some();
+        let max_span_count = match is_dated {
+            true => MAX_DATED_SPAN_COUNT,
+            false => MAX_UNDATED_SPAN_COUNT,
         };
         let modified = file.stamp.get_modified_micros();
         let history = Arc::make_mut(&mut self.write_history);
         let previous_time = history.get_write_time(u64::MAX);
         history.record_clock_step(file.get_used_size(), modified, file.stamp.changed / 1000);
-        if history.add_listing(file.get_used_size(), modified, max_span_count)
-            && modified / HISTORY_SAVE_INTERVAL != previous_time / HISTORY_SAVE_INTERVAL
+        let is_new_span = history.add_listing(file.get_used_size(), modified, max_span_count);
+        if is_new_span && !is_dated {
+            let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+            history.backdate_last_span(now.as_micros() as i64);
+        }
+        if is_new_span && modified / HISTORY_SAVE_INTERVAL != previous_time / HISTORY_SAVE_INTERVAL
         {
             cache.mark_dirty();
         }

@@ -345,6 +345,10 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
     /// Leaves `late_lines` out of this snapshot and of those that replace it. It must precede all reads.
     fn exclude_late_lines(&self, late_lines: &LateLines);
 
+    /// For a query whose window ends at its start, `end`. A matching event without a timestamp is then a gap if its
+    /// write time is later, but it may have been on disk. It must precede all reads.
+    fn check_window_end(&self, _end: Micros) {}
+
     /// The argument of [`LogStore::reopen_snapshot`].
     fn get_bounds(&self) -> SnapshotBounds {
         SnapshotBounds::new()

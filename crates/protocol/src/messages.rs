@@ -117,7 +117,7 @@ tag_struct!(Query {
 pub struct Resume {
     pub cursor: ResumeCursor,
     pub returned_count: u64,
-    /// When the client started the query.
+    /// When the client started the query, on its own clock.
     pub started: Micros,
     /// What the earlier records lack, which stays missing.
     pub lost: Losses,

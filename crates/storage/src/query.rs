@@ -303,6 +303,10 @@ impl Snapshot for NodeSnapshot {
         self.set_late_ranges(late_lines);
     }
 
+    fn check_window_end(&self, end: Micros) {
+        self.set_window_end(end);
+    }
+
     fn get_bounds(&self) -> SnapshotBounds {
         SnapshotBounds::from_iter(self.files.iter().map(|file| {
             let content = &file.content;

@@ -9,6 +9,8 @@ use std::ops::Range;
 
 /// Growth within this time of a span's `time` extends that span. It is the resolution of a write time.
 const SPAN_DURATION: Micros = SECOND;
+/// See [`WriteHistory::backdate_last_span`]. It is the default bound on clock skew, and less than [`SPAN_DURATION`].
+const MIN_SPAN_AGE: Micros = SECOND / 2;
 /// An event without a timestamp keeps the previous timestamp unless it was written more than this much later.
 const MAX_INHERITED_AGE: Micros = 10 * SECOND;
 /// How far a timestamp can be ahead of the modification time of the write that holds it.
@@ -104,6 +106,29 @@ impl WriteHistory {
             self.spans.remove(merged_index.unwrap_or(1));
         }
         is_new_span
+    }
+
+    /// Dates the span that a listing at `now` has just added at least [`MIN_SPAN_AGE`] before that listing. A window that
+    /// has ended just before the listing then has the span's earlier lines, although the file has grown since.
+    pub fn backdate_last_span(&mut self, now: Micros) {
+        if let [_, .., span] = &mut self.spans[..]
+            && span.time <= now
+        {
+            span.time = span.time.min(now - MIN_SPAN_AGE).max(span.previous_time);
+        }
+    }
+
+    /// Whether an event from `offset` on can have a write time, although a timestamp precedes it.
+    pub fn may_have_late_write_time(&self, offset: u64) -> bool {
+        let spans = self.spans.iter().rev();
+        let count = self.spans.len() + 1 - self.spans.partition_point(|span| span.start <= offset);
+        (spans.take(count)).any(|span| span.get_idle_time() > MAX_INHERITED_AGE / 2)
+    }
+
+    /// The offset and the earliest time of the bytes that may have been written before `time`, but have a later write time.
+    pub fn find_bytes_around(&self, time: Micros) -> Option<(u64, Micros)> {
+        let span = self.spans.iter().find(|span| span.time >= time)?;
+        (span.previous_time < time).then_some((span.start, span.previous_time))
     }
 
     /// The time from the first write time to the last.
@@ -214,6 +239,20 @@ mod tests {
     use super::*;
 
     const HOUR: Micros = 60 * MINUTE;
+
+    /// Bug 1903.
+    #[test]
+    fn lines_from_before_a_listing_are_dated_before_it() {
+        let mut history = WriteHistory::new(0, HOUR);
+        for index in 1..200 {
+            let now = HOUR + index * 170_000;
+            if history.add_listing(index as u64, now, 512) {
+                history.backdate_last_span(now);
+            }
+            let time = history.get_write_time(index as u64 - 1);
+            assert!(now - SECOND < time && time <= now - 170_000);
+        }
+    }
 
     #[test]
     fn bytes_keep_the_time_of_their_first_listing() {

@@ -5,6 +5,7 @@
 use super::checks::Checks;
 use super::cut::LateNodes;
 use super::health::NodeTable;
+use super::manifest::ReportArrivals;
 use super::node_map::NodeMap;
 use super::output::{ResultWriter, is_reference};
 use super::plan::Plan;
@@ -68,6 +69,7 @@ pub(super) struct Calls {
     bulk_updates: SelectAll<BoxStream<'static, (u32, Update)>>,
     pub nodes: NodeTable,
     pub checks: Checks,
+    pub report_arrivals: ReportArrivals,
     /// By node, the number of its large replies to the first round that were not kept.
     discarded_reply_counts: BTreeMap<NodeIndex, u32>,
     /// Whether a later pass may follow.
@@ -139,6 +141,7 @@ impl Calls {
             bulk_updates: SelectAll::new(),
             nodes: NodeTable::new(session.get_nodes().len(), plan.has_long_window),
             checks: Checks::default(),
+            report_arrivals: ReportArrivals::new(),
             discarded_reply_counts: BTreeMap::new(),
             keeps_blocks: plan.has_revisions,
             may_yield_replies: false,

@@ -8,6 +8,8 @@ mod resumption;
 mod roster;
 mod snapshots;
 
+pub(super) use snapshots::ReportArrivals;
+
 use super::plan::NodeScope;
 use crate::session::Session;
 use deleted_logs::is_hole;
@@ -67,8 +69,7 @@ struct NodeState {
     loss: Option<(GapReason, Option<Round>)>,
     /// Set while the node is counted.
     snapshot_time: Option<Micros>,
-    /// When the pass took the node's first reply, on the coordinator's clock.
-    report_time: Micros,
+    arrival: snapshots::ReportArrival,
     /// The start of the node's range if it has not finished, and the reason of the gap before.
     frontier: Option<(Micros, GapReason)>,
     /// The frontier that the node has reported, which is earlier if the pass covers only the newest range.
@@ -352,7 +353,6 @@ impl Manifest {
     pub fn add_first_report(&mut self, node: NodeIndex, mut report: LeafReport, reason: GapReason) {
         let state = &mut self.nodes[node as usize];
         state.snapshot_time = Some(report.store.snapshot_time);
-        state.report_time = self.session.resources.runtime.get_time();
         state.frontier = report.frontier.map(|frontier| (frontier, reason));
         state.reported_frontier = report.frontier;
         state.clock_offset.clone_from(&report.clock_offset);
@@ -681,8 +681,8 @@ impl Manifest {
             until: self.session.get_request().window.until,
         };
         // The records from the first coordinator stand for an earlier snapshot.
-        let resume = self.session.query.resume.as_ref();
-        let first_start = resume.map_or(Micros::MAX, |resume| resume.started);
+        let resume = self.session.query.resume.as_deref();
+        let first_start = resume.map_or(Micros::MAX, resumption::get_first_start);
         let snapshot_time = state.snapshot_time?.min(first_start);
         let mut range = bound_window(window, snapshot_time);
         // A range that starts after the end still stands for its lookback, and for lines that are dated ahead.

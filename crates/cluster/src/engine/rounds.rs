@@ -297,6 +297,7 @@ impl Pass<'_> {
                         .checks
                         .add_deferred(node, report.store.snapshot_time);
                 }
+                (self.manifest).record_arrival(node, &report, &mut self.calls.report_arrivals);
                 (request.file_reports.lock()).push((node, std::mem::take(&mut report.files)));
             }
             match request.mode {

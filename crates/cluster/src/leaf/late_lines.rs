@@ -26,7 +26,12 @@ impl Leaf {
 
     /// See [`insitu_protocol::LeafReport::query_age`].
     pub(super) fn report_query_age(&self) -> Option<QueryAge> {
-        (self.start.parameters.excludes_late_lines).then(|| match self.start.start_uptime {
+        if !self.start.parameters.excludes_late_lines {
+            // The coordinator takes a late node without an age for one that has kept its late lines.
+            let has_no_lines = |late_lines: &LateLines| late_lines.listed_lengths.is_empty();
+            return (self.get_late_lines().is_some_and(has_no_lines)).then_some(QueryAge::Measured);
+        }
+        Some(match self.start.start_uptime {
             Some(_) => QueryAge::Measured,
             None => QueryAge::Assumed(self.measure_query_age()),
         })
@@ -43,6 +48,16 @@ impl Leaf {
         {
             snapshot.exclude_late_lines(late_lines);
         }
+        if self.ends_at_start() {
+            snapshot.check_window_end(self.request.window.until);
+        }
+    }
+
+    /// Whether the window ends about when the client has started the query, as with `--until now`.
+    fn ends_at_start(&self) -> bool {
+        let (parameters, skew) = (self.start.parameters, self.get_max_clock_skew());
+        let start = Window::at(parameters.started).widen(parameters.client_elapsed, 0);
+        start.widen(skew, skew).contains(self.request.window.until)
     }
 
     /// A lower bound of the time from the first coordinator's start to this one's. Neither their clocks nor the client's
@@ -91,9 +106,9 @@ impl Leaf {
         let Some(late_lines) = self.get_late_lines() else {
             return;
         };
-        if self.start.parameters.excludes_late_lines {
+        if self.start.parameters.excludes_late_lines || late_lines.listed_lengths.is_empty() {
             report.snapshot_time = report.snapshot_time.min(late_lines.window.since);
-        } else if !late_lines.listed_lengths.is_empty() {
+        } else {
             report.gaps.push(Gap {
                 window: late_lines.window,
                 // A coordinator of 0.3.0 drops a `version` gap.

@@ -41,6 +41,7 @@ type RunningAgent = (Arc<Process>, Arc<Metrics>, Arc<MemoryPool>);
 pub struct Fleet {
     pub switch: Arc<Switch>,
     pub nodes: Vec<SimulatedNode>,
+    pub client_clock_offset: Micros,
     limits: Limits,
     epoch: Instant,
     rng: Mutex<StdRng>,
@@ -170,6 +171,7 @@ impl Fleet {
             .collect();
         Fleet {
             switch: Switch::new(seed),
+            client_clock_offset: 0,
             nodes,
             limits,
             epoch: Instant::now(),
@@ -339,7 +341,7 @@ impl Fleet {
             Process::new(seed, self.epoch, 0).get_random() as usize % coordinators.len();
         coordinators.rotate_right(first_index);
         let (process, network) = (
-            Process::new(seed, self.epoch, 0),
+            Process::new(seed, self.epoch, self.client_clock_offset),
             self.create_endpoint(CLIENT, identity),
         );
         Client::with_runtime(

@@ -2,6 +2,7 @@
 
 use crate::checker::check_answer;
 use crate::fleet::*;
+use crate::revisions::{run_with_revisions, with_revisions};
 use crate::runtime::START_TIME;
 use crate::store::Event;
 use insitu_cluster::Limits;
@@ -187,6 +188,20 @@ fn late_node_has_a_gap_if_its_caller_cannot_state_the_age() {
     }
 }
 
+/// Bug 2006.
+#[test]
+fn late_node_with_idle_logs_needs_no_age_from_its_caller() {
+    simulate(async {
+        let mut fleet = Fleet::new(1, generate_events(1, 3, 10), Limits::default());
+        fleet.nodes[0].feature_level = insitu_protocol::QUERY_AGE_LEVEL - 1;
+        let fleet = fleet.with_growing_logs().start_agents().await;
+        let request = open_window(build_search_request("error", None));
+        let pause = Duration::from_secs(5);
+        let answer = run_with_fault(&fleet, &request, (2, Fault::Pause), pause).await;
+        assert_eq!(answer.summary.status, Status::Complete);
+    });
+}
+
 #[test]
 fn unmeasured_clock_loses_no_line_and_is_an_ambiguous_gap_if_it_is_far_behind() {
     for offset in [5 * SECOND, -5 * SECOND, 300 * MILLISECOND] {
@@ -249,4 +264,44 @@ fn late_node_has_a_gap_under_a_coordinator_of_the_base_level() {
             assert_eq!(answer.list_losses(), expected);
         });
     }
+}
+
+/// Bug 1806. An agent of 0.4.0 takes its unmeasured clock for right.
+#[test]
+fn later_revision_keeps_the_gap_of_an_unmeasured_clock() {
+    simulate(async {
+        let mut fleet = create_fleet(1, &[0, 0, 4 * SECOND]);
+        fleet.nodes[2].feature_level = insitu_protocol::QUERY_AGE_LEVEL - 1;
+        let fleet = fleet.start_agents_without_pings().await;
+        let request = with_revisions(open_window(build_search_request("error", Some(20))));
+        fleet.set_fault(1, Fault::Pause, true);
+        let resume_node = async {
+            sleep(Duration::from_secs(5)).await;
+            fleet.set_fault(1, Fault::Pause, false);
+        };
+        let revisions = tokio::join!(run_with_revisions(&fleet, 0, &request), resume_node).0;
+        assert!(revisions.len() > 1);
+        for answer in revisions {
+            assert!(answer.list_losses().contains(&(2, GapReason::Ambiguous)));
+        }
+    });
+}
+
+/// Bug 1907.
+#[test]
+fn ranges_of_a_resumed_query_do_not_depend_on_the_clock_of_the_client() {
+    simulate(async {
+        let mut fleet = Fleet::new(4, generate_events(4, 4, 12_000), Limits::default());
+        fleet.client_clock_offset = -120 * SECOND;
+        let fleet = fleet.with_growing_logs().start_agents().await;
+        let mut request = open_window(build_traces_request("{retry or error or ok}"));
+        request.options.limit = None;
+        let response = fleet.create_client("alice", [0]).run(request);
+        sleep(Duration::from_secs(62)).await;
+        let coverage = read_answer(response).await.unwrap().summary.coverage;
+        assert!(fleet.get_metrics(0).coordinated_query_count.load(Relaxed) > 1);
+        for node in &coverage.nodes {
+            assert!(node.ranges.last().unwrap().until >= START_TIME, "{node:?}");
+        }
+    });
 }

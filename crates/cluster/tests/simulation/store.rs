@@ -442,8 +442,10 @@ impl Snapshot for StoreSnapshot {
         None
     }
 
-    fn list_earlier_lengths(&self, _: Micros) -> BTreeMap<u64, u64> {
-        BTreeMap::from_iter(self.time.map(|_| (GENERATION, 0)))
+    fn list_earlier_lengths(&self, query_age: Micros) -> BTreeMap<u64, u64> {
+        let mut written = self.logs.events.iter().take(self.written_count);
+        let has_grown = |time: &Micros| written.any(|event| event.time >= time - query_age);
+        BTreeMap::from_iter(self.time.filter(has_grown).map(|_| (GENERATION, 0)))
     }
 
     fn exclude_late_lines(&self, late_lines: &LateLines) {

@@ -1,33 +1,76 @@
 //! Leaves out what was written between a query's start and a late snapshot. See `docs/promises.md`.
 
+use crate::query::lines::locate::LocatorFinder;
 use crate::query::node_snapshot::NodeSnapshot;
+use crate::query::select::selection::Selection;
 use crate::snapshot::log_file::{LateRange, LogFile};
-use insitu_logfiles::ReadError;
+use crate::snapshot::stream::tail::Tail;
+use crate::store::read_last_time;
+use insitu_index::events::Locator;
 use insitu_model::late_lines::LateLines;
-use insitu_query::Micros;
-use insitu_query::time::get_current_time;
+use insitu_query::time::{MILLISECOND, Window, get_current_time};
+use insitu_query::{Micros, Resolution};
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 const UNDATED_DETAIL: &str = "the query reached the node late, and lines without a timestamp may have been written \
-    before or after its start; `--until now` decides it";
+    before or after its start; repeat the query";
+/// A modification time comes from a coarse clock, so the timestamp of a line can be this much later.
+const MAX_USUAL_TIMESTAMP_LEAD: Micros = 100 * MILLISECOND;
 
 impl NodeSnapshot {
     /// See [`insitu_model::store::Snapshot::list_earlier_lengths`].
     pub(super) fn list_grown_files(&self, query_age: Micros) -> BTreeMap<u64, u64> {
         let start_time = get_current_time().saturating_sub(query_age);
         let start = Instant::now().checked_sub(Duration::from_micros(query_age.unsigned_abs()));
-        let find_earlier_length = |file: &LogFile| {
+        let find_earlier_length = |(index, file): (usize, &LogFile)| {
             let generation = &file.content.generation;
             if generation.modified < start_time {
                 return None;
             }
             let lengths = &self.shared.listed_lengths;
             let length = start.map_or(0, |start| lengths.find_length(generation.id, start));
-            (length < generation.length.unwrap_or(u64::MAX)).then_some((generation.id, length))
+            if length >= generation.length.unwrap_or(u64::MAX) {
+                return None;
+            }
+            Some((
+                generation.id,
+                self.find_late_offset(index, length, start_time)?,
+            ))
         };
-        self.files.iter().filter_map(find_earlier_length).collect()
+        let files = self.files.iter().enumerate();
+        files.filter_map(find_earlier_length).collect()
+    }
+
+    /// The offset, from `listed_length` on, after which no event that is dated after `start_time` was on disk by then.
+    /// Such an event may have a late write time, or a writer whose clock is ahead. `None` if all of them may have been.
+    fn find_late_offset(
+        &self,
+        file_index: usize,
+        listed_length: u64,
+        start_time: Micros,
+    ) -> Option<u64> {
+        let file = &self.files[file_index];
+        let generation = &file.content.generation;
+        if file.head.first_time.is_none() || generation.is_compressed {
+            return Some(listed_length);
+        }
+        let last_time = read_last_time(file).or_else(|| {
+            let tail = Tail::read(&file.content, generation.length, &self.work);
+            tail.ok()?.max_time
+        });
+        let writer_lead = last_time
+            .map(|time| time.saturating_sub(generation.modified))
+            .filter(|&lead| lead > MAX_USUAL_TIMESTAMP_LEAD);
+        if writer_lead.is_none()
+            && !(generation.write_history).may_have_late_write_time(listed_length)
+        {
+            return Some(listed_length);
+        }
+        let late_time = start_time.saturating_add(writer_lead.unwrap_or(0));
+        let is_late = |locator: &Locator| get_earliest_time(locator) >= late_time;
+        LocatorFinder::new(self).find_offset((file_index, listed_length), is_late)
     }
 
     pub(super) fn set_late_ranges(&self, late_lines: &LateLines) {
@@ -46,10 +89,56 @@ impl NodeSnapshot {
                 && file.get_excluded_range().is_none()
                 && file.has_matches.load(Relaxed)
             {
-                let error = ReadError::Ambiguous(UNDATED_DETAIL.into());
-                let path = Some(file.get_path().into_owned());
-                self.findings.lock().add_gap(path, late.window, &error);
+                self.add_ambiguous_gap(file, late.window, UNDATED_DETAIL);
             }
         }
     }
+
+    /// See [`insitu_model::store::Snapshot::check_window_end`].
+    pub(super) fn set_window_end(&self, end: Micros) {
+        for file in &self.files {
+            let generation = &file.content.generation;
+            let history = &generation.write_history;
+            if generation.modified >= end
+                && let Some((offset, _)) = history.find_bytes_around(end)
+                && (file.head.first_time.is_none() || history.may_have_late_write_time(offset))
+            {
+                let window = Window::at(end).unite(Window::at(generation.modified));
+                file.late_write_times.get_or_init(|| window);
+            }
+        }
+    }
+
+    /// Adds a gap for each file with a match that only its late write time keeps out of `selection`.
+    pub(super) fn report_late_write_times(&self, selection: &Selection<'_>) {
+        for file in &self.files {
+            let Some(&late) = file.late_write_times.get() else {
+                continue;
+            };
+            let is_in_doubt = |locator: &Locator| {
+                matches!(locator.resolution, Resolution::Undated(_))
+                    && get_earliest_time(locator) < late.since
+            };
+            let has_match = |&(filter, window): &(_, Window)| {
+                let since = window.until;
+                late.contains(since)
+                    && self.has_match_in_doubt(
+                        file,
+                        selection,
+                        (filter, Window { since, ..late }),
+                        &is_in_doubt,
+                    )
+            };
+            let history = &file.content.generation.write_history;
+            if let Some((_, since)) = history.find_bytes_around(late.since)
+                && selection.steps.iter().any(has_match)
+            {
+                self.add_ambiguous_gap(file, Window { since, ..late }, UNDATED_DETAIL);
+            }
+        }
+    }
+}
+
+fn get_earliest_time(locator: &Locator) -> Micros {
+    (locator.time).saturating_sub(locator.resolution.get_max_lead())
 }

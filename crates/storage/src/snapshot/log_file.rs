@@ -30,6 +30,8 @@ pub struct LogFile {
     pub position: StreamPosition,
     /// See [`insitu_model::store::Snapshot::exclude_late_lines`].
     pub late_range: OnceLock<LateRange>,
+    /// The write times from the end of the window on. See [`insitu_model::store::Snapshot::check_window_end`].
+    pub late_write_times: OnceLock<Window>,
     /// The oldest time that scans of this layout have seen.
     pub oldest_scanned_time: AtomicI64,
     /// Some selection has matched an event of the file.
@@ -114,6 +116,7 @@ impl LogFile {
             listing,
             position: StreamPosition::default(),
             late_range: OnceLock::new(),
+            late_write_times: OnceLock::new(),
             oldest_scanned_time: AtomicI64::new(Micros::MAX),
             has_matches: AtomicBool::new(false),
             has_waited: AtomicBool::new(false),
@@ -257,6 +260,7 @@ impl LogFile {
     pub fn apply_index(&self, segments: &SegmentSet, work: &Work) -> LogFile {
         let mut file = LogFile {
             late_range: self.late_range.clone(),
+            late_write_times: self.late_write_times.clone(),
             oldest_scanned_time: self.oldest_scanned_time.load(Ordering::Relaxed).into(),
             has_matches: self.has_matches.load(Ordering::Relaxed).into(),
             has_waited: self.has_waited.load(Ordering::Relaxed).into(),

@@ -5,12 +5,14 @@ use crate::support::*;
 use insitu_model::coverage::GapReason;
 use insitu_model::late_lines::LateLines;
 use insitu_model::store::{LogStore, Snapshot};
-use insitu_query::time::{HOUR, SECOND, Window, format_utc, get_current_time};
+use insitu_query::Micros;
+use insitu_query::time::{HOUR, MINUTE, SECOND, Window, format_utc, get_current_time};
 use insitu_storage::{IndexConfig, open_store};
 use std::fs::{self, OpenOptions};
 use std::io::Write;
+use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 fn open_late_snapshot(store: &dyn LogStore, window: Window, offset: u64) -> Arc<dyn Snapshot> {
     let snapshot = store.open_snapshot(Arc::default());
@@ -117,5 +119,95 @@ fn late_lines_without_timestamps_stay_and_are_an_ambiguous_gap() {
         let gaps = snapshot.get_report(Window::ALL).gaps;
         let is_ambiguous = gaps.iter().any(|gap| gap.reason == GapReason::Ambiguous);
         assert_eq!(is_ambiguous, expected_count > 0);
+    }
+}
+
+fn append_text(path: &Path, text: &str, modified: Micros) {
+    let file = OpenOptions::new().create(true).append(true).open(path);
+    let mut file = file.unwrap();
+    file.write_all(text.as_bytes()).unwrap();
+    file.set_modified(UNIX_EPOCH + Duration::from_micros(modified as u64))
+        .unwrap();
+}
+
+/// A store that has listed `first_text`, a minute old, and then gets each of `writes` at its second after the returned start.
+fn write_around_start(
+    logs: &Path,
+    first_text: impl Fn(Micros) -> String,
+    writes: impl Fn(Micros) -> Vec<(String, Micros)>,
+) -> (Arc<dyn LogStore>, Micros) {
+    let (path, start) = (logs.join("app.log"), get_current_time());
+    append_text(&path, &first_text(start - MINUTE), start - MINUTE);
+    let store = open_scanning(logs);
+    store.open_snapshot(Arc::default());
+    std::thread::sleep(Duration::from_millis(150));
+    let start = get_current_time();
+    for (text, second) in writes(start) {
+        append_text(&path, &text, start + second * SECOND);
+    }
+    std::thread::sleep(Duration::from_millis(150));
+    (store, start)
+}
+
+fn format_line(time: Micros, message: &str) -> String {
+    format!("{} INFO {message}\n", format_utc(time))
+}
+
+fn has_ambiguous_gap(snapshot: &dyn Snapshot) -> bool {
+    let gaps = snapshot.get_report(Window::ALL).gaps;
+    gaps.iter().any(|gap| gap.reason == GapReason::Ambiguous)
+}
+
+/// Bugs 1902 and 1414.
+#[test]
+fn late_snapshot_keeps_undated_events_and_lines_of_a_fast_writer_from_before_the_start() {
+    const PANIC: &str =
+        "panic: early\n\ngoroutine 1 [running]:\nmain.main()\n\t/main.go:12 +0x1d\n";
+    for writer_lead in [0, 3 * SECOND] {
+        let logs = tempfile::tempdir().unwrap();
+        let list_writes = |start| {
+            let early_text = match writer_lead {
+                0 => PANIC.into(),
+                _ => format_line(start - SECOND + writer_lead, "early"),
+            };
+            let late_text = format_line(start + 4 * SECOND + writer_lead, "late");
+            vec![(early_text, -1), (late_text, 4)]
+        };
+        let (store, start) =
+            write_around_start(logs.path(), |time| format_line(time, "first"), list_writes);
+        let snapshot = store.open_snapshot(Arc::default());
+        snapshot.exclude_late_lines(&LateLines {
+            window: Window {
+                since: start + SECOND / 2,
+                until: start + 10 * SECOND,
+            },
+            listed_lengths: snapshot.list_earlier_lengths(get_current_time() - start),
+        });
+        let counts = ["early", "late"].map(|word| find_lines(&*snapshot, word, Window::ALL, 0).0);
+        assert_eq!(counts, [1, 0], "a lead of {writer_lead}");
+        assert!(!has_ambiguous_gap(&*snapshot));
+    }
+}
+
+/// Bug 1903.
+#[test]
+fn undated_line_that_may_precede_the_end_of_the_window_is_a_gap() {
+    let logs = tempfile::tempdir().unwrap();
+    let list_writes = |_| vec![("early\n".into(), -1), ("late\n".into(), 4)];
+    let (store, until) = write_around_start(logs.path(), |_| "first\n".into(), list_writes);
+    for (filter, expected) in [("early", true), ("first", false), ("late", false)] {
+        let snapshot = store.open_snapshot(Arc::default());
+        snapshot.check_window_end(until);
+        let window = Window {
+            until,
+            ..Window::ALL
+        };
+        let count = find_lines(&*snapshot, filter, window, 0).0;
+        let is_counted = filter == "early" && count == 1;
+        assert_eq!(
+            is_counted || has_ambiguous_gap(&*snapshot),
+            expected,
+            "{filter}"
+        );
     }
 }

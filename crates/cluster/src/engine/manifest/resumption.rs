@@ -3,7 +3,8 @@
 use super::{Manifest, NodeState, build_gap, is_retention_gap};
 use insitu_model::coverage::{Gap, GapReason};
 use insitu_model::request::Operation;
-use insitu_protocol::{FileLength, Loss, Losses, NodeIndex};
+use insitu_protocol::{FileLength, Loss, Losses, NodeIndex, Resume};
+use insitu_query::Micros;
 use insitu_query::time::Window;
 use insitu_trust::{FIRST_ROSTER_SERIAL, Node};
 use std::collections::HashMap;
@@ -79,7 +80,7 @@ impl Manifest {
                 })
         });
         for (_, state) in lost.into_iter().filter(|_| has_known_ranges) {
-            state.snapshot_time = Some(resume.started);
+            state.snapshot_time = Some(get_first_start(resume));
         }
         has_known_ranges
     }
@@ -109,6 +110,11 @@ impl Manifest {
         let gaps = gaps.into_iter().skip(usize::from(state.loss.is_some()));
         gaps.filter(|gap| !is_retention_gap(gap)).collect()
     }
+}
+
+/// When the first coordinator started the query. If that runs an earlier release, only the client's time is known.
+pub(super) fn get_first_start(resume: &Resume) -> Micros {
+    resume.lost.first_started.unwrap_or(resume.started)
 }
 
 /// Gives `nodes` what the records of earlier coordinators have `lost`.

@@ -9,13 +9,39 @@ use insitu_model::coverage::{Gap, GapReason};
 use insitu_protocol::{LeafReport, NodeIndex, QueryAge};
 use insitu_query::Micros;
 use insitu_query::time::Window;
+use std::collections::HashMap;
 
 const IMPLAUSIBLE_CLOCK_DETAIL: &str = "the node's clock is not measured and differs from the coordinator's by more than \
     `clock_skew`, so the query's start is unknown there; `--until now` decides it";
 const OUTDATED_AGENT_DETAIL: &str = "the query reached the node late, and an agent of an earlier release on its route includes the \
     lines that were written meanwhile; upgrade all agents, or use `--until now`";
 
+/// When a pass first took a node's first reply. Later passes take the same reply again, and must judge it alike.
+#[derive(Clone, Copy, Default)]
+pub(in crate::engine) struct ReportArrival {
+    /// On the coordinator's clock.
+    time: Micros,
+    query_age: Micros,
+}
+
+/// By node and the time of its snapshot.
+pub(in crate::engine) type ReportArrivals = HashMap<(NodeIndex, Micros), ReportArrival>;
+
 impl Manifest {
+    /// Call it before [`Self::add_first_report`].
+    pub fn record_arrival(
+        &mut self,
+        node: NodeIndex,
+        report: &LeafReport,
+        arrivals: &mut ReportArrivals,
+    ) {
+        let arrival = arrivals.entry((node, report.store.snapshot_time));
+        self.nodes[node as usize].arrival = *arrival.or_insert_with(|| ReportArrival {
+            time: self.session.resources.runtime.get_time(),
+            query_age: self.session.leaf.measure_query_age(),
+        });
+    }
+
     /// The time of the snapshot of a counted node, on the coordinator's clock.
     fn find_snapshot_time(&self, state: &NodeState) -> Option<Micros> {
         let started = self.session.start.parameters.started;
@@ -25,9 +51,9 @@ impl Manifest {
         let corrected = time.saturating_sub(period.map_or(0, OffsetPeriod::get_least_offset));
         // A time after its reply shows only that the two clocks differ.
         let skew = self.session.resources.config.clock_skew;
-        let is_plausible = corrected <= state.report_time.saturating_add(skew);
+        let is_plausible = corrected <= state.arrival.time.saturating_add(skew);
         Some(match is_plausible {
-            true => corrected.min(state.report_time).max(started),
+            true => corrected.min(state.arrival.time).max(started),
             false => started,
         })
     }
@@ -41,7 +67,7 @@ impl Manifest {
         let state = &self.nodes[node as usize];
         let (reason, detail, window) = match report.query_age {
             Some(QueryAge::Assumed(age))
-                if age < -skew || age > leaf.measure_query_age().saturating_add(skew) =>
+                if age < -skew || age > state.arrival.query_age.saturating_add(skew) =>
             {
                 report.store.notices.push(IMPLAUSIBLE_CLOCK_DETAIL.into());
                 let node_time = parameters.started.saturating_add(age);

@@ -188,6 +188,25 @@ impl<'a> LocatorFinder<'a> {
         count
     }
 
+    /// The offset of the first event of a file from `offset` on that passes `is_found`.
+    pub fn find_offset(
+        &mut self,
+        (file_index, offset): (usize, u64),
+        is_found: impl Fn(&Locator) -> bool,
+    ) -> Option<u64> {
+        let units = self.get_units(file_index);
+        let first_index = units.partition_point(|(start, _)| *start <= offset);
+        (first_index.saturating_sub(1)..units.len()).find_map(|index| {
+            let events = self.get_events((file_index, index));
+            Some(
+                events
+                    .list_locators(offset..u64::MAX)
+                    .find(&is_found)?
+                    .offset,
+            )
+        })
+    }
+
     /// The unit before or after `unit` in its stream.
     fn find_adjacent_unit(
         &mut self,

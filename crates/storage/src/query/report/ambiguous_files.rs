@@ -19,17 +19,14 @@ const SPLIT_DETAIL: &str = "it ends without a newline, and the matches depend on
 /// Ends a selection at the first match among the events in doubt of one generation.
 struct FirstMatchSink<'a> {
     generation_id: u64,
-    times: &'a AmbiguousTimes,
+    is_in_doubt: &'a (dyn Fn(&Locator) -> bool + Sync),
     has_match: AtomicBool,
 }
 
 impl Sink for FirstMatchSink<'_> {
     fn accept(&self, file: &LogFile, batch: &mut Batch) -> ControlFlow<()> {
         if file.content.generation.id != self.generation_id
-            || !batch
-                .locators
-                .iter()
-                .any(|locator| self.times.contains(locator))
+            || !batch.locators.iter().any(self.is_in_doubt)
         {
             return ControlFlow::Continue(());
         }
@@ -69,27 +66,38 @@ impl NodeSnapshot {
         times: &AmbiguousTimes,
         selection: &Selection<'_>,
     ) {
-        let has_match = |filter: &Filter, window: Window| {
-            let is_in_file = Filter::from_value(Target::Path, &file.get_fields().path);
-            let filter = Filter::And(vec![is_in_file, filter.clone()]);
-            let sink = FirstMatchSink {
-                generation_id: file.content.generation.id,
-                times,
-                has_match: AtomicBool::new(false),
-            };
-            let probe = Selection {
-                ids: selection.ids,
-                needs_locators: true,
-                ..Selection::from_filter(&filter, window, Projection::default())
-            };
-            self.select_in_windows(&probe, &sink);
-            sink.has_match.into_inner()
+        let has_match = |filter, window| {
+            self.has_match_in_doubt(file, selection, (filter, window), &|it| times.contains(it))
         };
         if (selection.steps.iter()).any(|&(filter, window)| {
             (times.list_affected_times(window)).any(|window| has_match(filter, window))
         }) {
             self.add_ambiguous_gap(file, times.window, &times.detail);
         }
+    }
+
+    /// Whether an event of `file` that passes `is_in_doubt` would match `selection` with `filter` and `window`.
+    pub(in crate::query) fn has_match_in_doubt(
+        &self,
+        file: &LogFile,
+        selection: &Selection<'_>,
+        (filter, window): (&Filter, Window),
+        is_in_doubt: &(dyn Fn(&Locator) -> bool + Sync),
+    ) -> bool {
+        let is_in_file = Filter::from_value(Target::Path, &file.get_fields().path);
+        let filter = Filter::And(vec![is_in_file, filter.clone()]);
+        let sink = FirstMatchSink {
+            generation_id: file.content.generation.id,
+            is_in_doubt,
+            has_match: AtomicBool::new(false),
+        };
+        let probe = Selection {
+            ids: selection.ids,
+            needs_locators: true,
+            ..Selection::from_filter(&filter, window, Projection::default())
+        };
+        self.select_in_windows(&probe, &sink);
+        sink.has_match.into_inner()
     }
 
     fn report_possible_split(
@@ -107,7 +115,7 @@ impl NodeSnapshot {
         }
     }
 
-    fn add_ambiguous_gap(&self, file: &LogFile, window: Window, detail: &str) {
+    pub(in crate::query) fn add_ambiguous_gap(&self, file: &LogFile, window: Window, detail: &str) {
         let (path, error) = (file.get_path(), ReadError::Ambiguous(detail.to_owned()));
         (self.findings.lock()).add_gap(Some(path.into_owned()), window, &error);
     }

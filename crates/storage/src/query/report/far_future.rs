@@ -37,6 +37,7 @@ impl NodeSnapshot {
         self.report_stem_services(&included);
         self.select_in_windows(&included, sink);
         self.report_ambiguous_files(&included);
+        self.report_late_write_times(&included);
         self.report_unknown_pods(&included);
         self.report_undecided_events(&included);
         if included.visit.is_none() {
