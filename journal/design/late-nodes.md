@@ -22,7 +22,7 @@ have added work exactly when a node is behind. A node that is not late sets noth
 The write history has the lengths too, but merges all growth within 1 s, which is twice the bound. `ListedLengths` keeps them to 100 ms, on the monotonic clock.
 
 **Assumption.** Two histories give the same bytes, listings and modification time: a line dated 5 s after the start was written before it by a fast clock, or on time. The second is every line of
-every late node, so flagging it would flag them all. Such a line is left out, and its time is past the coverage.
+every late node, so flagging it would flag them all. Such a line is left out, and its time is past the coverage. A file with one writer does tell the two apart: see [bug 1414](../bugs/bug-1414-late-node-omitted-lines-dated-ahead.md).
 
 A line without a timestamp takes the time of the first listing that has it, so all unlisted lines of such a file would be left out, also those from before the start. They stay, with an `ambiguous` gap if the file has a match.
 
