@@ -56,13 +56,7 @@ impl NodeSnapshot {
         if file.head.first_time.is_none() || generation.is_compressed {
             return Some(listed_length);
         }
-        let last_time = read_last_time(file).or_else(|| {
-            let tail = Tail::read(&file.content, generation.length, &self.work);
-            tail.ok()?.max_time
-        });
-        let writer_lead = last_time
-            .map(|time| time.saturating_sub(generation.modified))
-            .filter(|&lead| lead > MAX_USUAL_TIMESTAMP_LEAD);
+        let writer_lead = self.measure_writer_lead(file);
         if writer_lead.is_none()
             && !(generation.write_history).may_have_late_write_time(listed_length)
         {
@@ -71,6 +65,21 @@ impl NodeSnapshot {
         let late_time = start_time.saturating_add(writer_lead.unwrap_or(0));
         let is_late = |locator: &Locator| get_earliest_time(locator) >= late_time;
         LocatorFinder::new(self).find_offset((file_index, listed_length), is_late)
+    }
+
+    /// How far the last timestamp of `file` is ahead of its modification time, if that is unusual.
+    fn measure_writer_lead(&self, file: &LogFile) -> Option<Micros> {
+        let generation = &file.content.generation;
+        let get_lead = |time: Micros| {
+            Some(time.saturating_sub(generation.modified))
+                .filter(|&lead| lead > MAX_USUAL_TIMESTAMP_LEAD)
+        };
+        // That reads much less than a tail.
+        if read_last_time(file).is_some_and(|time| get_lead(time).is_none()) {
+            return None;
+        }
+        let tail = Tail::read(&file.content, generation.length, &self.work).ok()?;
+        get_lead(tail.last_time?)
     }
 
     pub(super) fn set_late_ranges(&self, late_lines: &LateLines) {

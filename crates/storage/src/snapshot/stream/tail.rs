@@ -15,6 +15,7 @@ pub struct Tail {
     pub max_time: Option<Micros>,
     /// The offset of the last of them.
     pub last_dated_offset: Option<u64>,
+    pub last_time: Option<Micros>,
 }
 
 impl Tail {
@@ -41,6 +42,7 @@ impl Tail {
                 if located.event.time_source == TimeSource::Own {
                     tail.max_time = tail.max_time.max(Some(located.event.time));
                     tail.last_dated_offset = Some(located.locator.offset);
+                    tail.last_time = Some(located.event.time);
                 }
             },
         );
