@@ -5,12 +5,10 @@ use insitu_protocol::WireError;
 use insitu_protocol::registry::{
     Backoff, RegistryRequest, RegistryResponse, ask_registrars, send_registry_request,
 };
-use insitu_query::Micros;
-use insitu_query::time::MINUTE;
 use insitu_transport::{TlsNetwork, TransportError};
 use insitu_trust::{
-    Credential, Inventory, OperatorAction, Proposal, Role, Roster, Signer, UserSigner,
-    get_current_time,
+    Credential, Inventory, OperatorAction, Proposal, REQUEST_LIFETIME, Role, Roster, Signer,
+    UserSigner, get_current_time,
 };
 use parking_lot::{Mutex, RwLock};
 use std::sync::Arc;
@@ -19,8 +17,6 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 /// Covers the start of the registrars, and a change that has to be repeated.
 pub const REGISTRAR_TIMEOUT: Duration = Duration::from_secs(15);
-/// Allows for wrong clocks.
-const REQUEST_LIFETIME: Micros = 10 * MINUTE;
 
 pub struct RegistryClient {
     /// It accepts the pools' nodes of the last roster that was fetched.

@@ -19,6 +19,7 @@ use std::time::Duration;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsStream;
 
 /// Further connections wait in the kernel's backlog. A registrar can have one from every node.
@@ -27,6 +28,10 @@ const BACKLOG: i32 = 4096;
 const INCOMING_QUEUE_LENGTH: usize = 256;
 /// The pause after a failed `accept`, which usually means that the process is out of descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How long a peer that the roster refuses waits for the registrars. It is below the timeout of a request to one.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(8);
+const CONFIRMATION_PERIOD: Duration = Duration::from_secs(1);
+const CONFIRMATION_POLL_PERIOD: Duration = Duration::from_millis(10);
 
 /// An agent's side of the connections that nodes and users make to it.
 pub struct Listener {
@@ -114,12 +119,44 @@ impl Listener {
         }
     }
 
+    /// A roster that refuses a pool's node may have missed its join, or its issuer's new role. Returns once the roster
+    /// accepts `peer`, or is known to be current.
+    async fn wait_for_roster(&self, peer: &Identity) {
+        let trust = &self.trust;
+        let is_refused = || {
+            peer.issuer.is_some()
+                && peer.role == Role::Node
+                && (trust.get_roster())
+                    .is_some_and(|it| it.inventory.check_issued_identity(peer).is_err())
+        };
+        let mut first_number = None;
+        while is_refused() {
+            let number = *first_number.get_or_insert(trust.request_confirmation());
+            let poll = async {
+                while is_refused() && !trust.has_confirmation(number) {
+                    sleep(CONFIRMATION_POLL_PERIOD).await;
+                }
+            };
+            if timeout(CONFIRMATION_PERIOD, poll).await.is_ok() {
+                return;
+            }
+        }
+    }
+
     /// Returns why the connection has ended.
     async fn serve_channels(
         &self,
         stream: &mut TlsStream<Socket>,
         peer: &Identity,
     ) -> TransportError {
+        if timeout(CONFIRMATION_TIMEOUT, self.wait_for_roster(peer))
+            .await
+            .is_err()
+        {
+            return TransportError::Unreachable(
+                "no registrar shows whether the roster is current".into(),
+            );
+        }
         let token = match derive_token(stream) {
             Ok(token) => token,
             Err(error) => return error,

@@ -58,6 +58,9 @@ pub use token::{JoinToken, TokenGrant};
 /// How long before a credential expires each result gets a notice: 14 days.
 pub const EXPIRY_NOTICE_PERIOD: i64 = 14 * 86_400 * 1_000_000;
 
+/// How long a signed request may start sessions, which allows for wrong clocks: 10 minutes.
+pub const REQUEST_LIFETIME: i64 = 600 * 1_000_000;
+
 /// The user in whose name the operator's commands reach agents, with a credential that is never stored.
 pub const OPERATOR_USER: &str = "(authority)";
 

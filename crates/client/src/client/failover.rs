@@ -25,6 +25,7 @@ use insitu_protocol::{
 use insitu_query::Micros;
 use insitu_query::time::SECOND;
 use insitu_transport::TransportError;
+use insitu_trust::REQUEST_LIFETIME;
 use insitu_trust::{QuerySecret, Signer};
 use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::sync::Arc;
@@ -33,8 +34,6 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-/// How long a signed request may start sessions, which allows for wrong clocks.
-const REQUEST_LIFETIME: Micros = 600 * SECOND;
 const MAX_CONCURRENT_ATTEMPTS: usize = 16;
 /// The client fails once every coordinator that it may try has been silent for this long, or for the query's timeout
 /// plus [`MAX_ROUND_TRIP`].

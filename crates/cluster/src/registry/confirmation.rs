@@ -3,8 +3,8 @@
 //! A node is ready once a majority requires its roster, and a result is `complete` only if a majority has required no
 //! newer one after the query began. The two majorities share a registrar, so no clock is involved.
 
-use super::Context;
 use super::state::Availability;
+use super::{Context, PHASE_TIMEOUT};
 use crate::resources::Resources;
 use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, StreamExt};
@@ -127,6 +127,20 @@ impl Context {
             return Some(serials.into_iter().fold(min_serial, u64::max));
         }
         None
+    }
+
+    /// Answers each [`insitu_trust::TrustStore::request_confirmation`] with one attempt.
+    pub(super) async fn serve_confirmation_requests(&self) {
+        let (store, mut number) = (self.get_store(), 0);
+        loop {
+            self.wait_until(|| store.get_requested_confirmation() > number)
+                .await;
+            number = store.get_requested_confirmation();
+            if self.confirm_roster(PHASE_TIMEOUT).await.is_some() {
+                store.record_confirmation(number);
+            }
+            sleep(PROBE_DELAY).await;
+        }
     }
 
     pub(super) async fn probe_silent_registrars(&self) {

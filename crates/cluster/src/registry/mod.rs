@@ -26,7 +26,7 @@ pub(crate) use server::serve_registry_request;
 pub(crate) use state::RegistryState;
 
 use crate::resources::Resources;
-use futures::future::{BoxFuture, join4};
+use futures::future::{BoxFuture, join5};
 use futures::stream::FuturesUnordered;
 use insitu_protocol::WireError;
 use insitu_protocol::registry::{RegistryRequest, RegistryResponse, send_registry_request};
@@ -70,7 +70,8 @@ pub(crate) async fn run_registry_tasks(resources: &Arc<Resources>) {
         let member = context.maintain_membership();
         let probes = context.probe_silent_registrars();
         let kubernetes = Box::pin(context.reconcile_kubernetes_pools());
-        join4(run_registrar, member, probes, kubernetes).await;
+        let confirmations = context.serve_confirmation_requests();
+        join5(run_registrar, member, probes, confirmations, kubernetes).await;
     };
     futures::future::join(run_roles, context.pull_requested_updates()).await;
 }

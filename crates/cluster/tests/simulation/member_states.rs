@@ -2,14 +2,18 @@
 
 use crate::fleet::simulate;
 use crate::pool_fleet::{POOL, PoolFleet, get_name};
+use crate::random_faults::run_seeds_of;
 use crate::registrars::{find_status, set_partition};
 use insitu_model::coverage::NodeStatus;
 use insitu_model::record::Status;
 use insitu_protocol::runtime::to_micros;
 use insitu_trust::{Inventory, Verifier};
+use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
+use rand::{RngExt, SeedableRng};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -19,6 +23,11 @@ async fn set_retention(fleet: &PoolFleet, retention: Duration) {
         pools.get_mut(POOL).unwrap().retention = to_micros(retention);
     };
     fleet.change_charter(change).await;
+}
+
+fn replace_registrars(inventory: &mut Inventory, names: Vec<String>) {
+    let registry = Arc::make_mut(inventory.registry.as_mut().unwrap());
+    registry.former_registrars = std::mem::replace(&mut registry.registrars, names);
 }
 
 /// Bug 1582.
@@ -110,11 +119,7 @@ fn new_registrars_that_are_cut_off_start_no_second_roster() {
         fleet.join_pool(6).await;
         let (old, new) = ([0, 1, 2, 6], [3, 4, 5]);
         set_partition(&fleet, &old, &new, true);
-        fleet.sign_charter(|inventory, _| {
-            let registry = Arc::make_mut(inventory.registry.as_mut().unwrap());
-            registry.former_registrars =
-                std::mem::replace(&mut registry.registrars, new.map(get_name).into());
-        });
+        fleet.sign_charter(|inventory, _| replace_registrars(inventory, new.map(get_name).into()));
         for address in new {
             fleet.kill_agent(address);
             fleet.replace_disk(address, &Vec::new());
@@ -148,9 +153,7 @@ fn new_fleet_with_former_registrars_gets_its_first_roster() {
     simulate(async {
         let fleet = PoolFleet::new(1, 1, 4);
         fleet.sign_charter(|inventory, _| {
-            let registry = Arc::make_mut(inventory.registry.as_mut().unwrap());
-            registry.former_registrars =
-                std::mem::replace(&mut registry.registrars, [1, 2, 3].map(get_name).into());
+            replace_registrars(inventory, [1, 2, 3].map(get_name).into())
         });
         for address in (0..4).rev() {
             fleet.install_charter(address);
@@ -159,6 +162,80 @@ fn new_fleet_with_former_registrars_gets_its_first_roster() {
         }
         fleet.join_pool(4).await;
     });
+}
+
+/// Every agent keeps running, while one node at a time is cut off and misses a change.
+async fn run_state_churn(seed: u64) {
+    const FIXED_COUNT: usize = 5;
+    const NODE_COUNT: usize = 9;
+    let (fleet, mut rng) = (
+        PoolFleet::start(seed, 3, FIXED_COUNT).await,
+        StdRng::seed_from_u64(seed),
+    );
+    set_retention(&fleet, [2 * SECOND, 3_600 * SECOND][seed as usize % 2]).await;
+    for address in FIXED_COUNT..NODE_COUNT {
+        fleet.join_pool(address).await;
+    }
+    let addresses = Vec::from_iter(0..NODE_COUNT);
+    let disks = Vec::from_iter(addresses.iter().map(|&it| fleet.copy_disk(it)));
+    for _ in 0..12 {
+        let silent = rng.random_range(0..NODE_COUNT);
+        let member = rng.random_range(FIXED_COUNT..NODE_COUNT);
+        set_partition(&fleet, &[silent], &addresses, true);
+        let is_listed = fleet.get_machine(member).store.is_listed();
+        let duration = rng.random_range(1..10) * SECOND;
+        let heal_partition = async {
+            sleep(duration).await;
+            set_partition(&fleet, &[silent], &addresses, false);
+        };
+        let change = async {
+            match rng.random_range(0..4) {
+                0 => fleet.reconcile_absent_node(member).await,
+                1 if member != silent && is_listed => fleet.leave_pool(member).await,
+                2 => {
+                    let names = (0..FIXED_COUNT).map(get_name).sample(&mut rng, 3);
+                    fleet
+                        .change_charter(|inventory, _| replace_registrars(inventory, names))
+                        .await;
+                }
+                _ => {
+                    let address = rng.random_range(0..NODE_COUNT);
+                    fleet.kill_agent(address);
+                    fleet.replace_disk(address, &disks[address]);
+                    fleet.start_agent(address);
+                }
+            }
+        };
+        let step = futures::future::join(change, heal_partition);
+        timeout(120 * SECOND, step)
+            .await
+            .expect("the change ends once the partition has");
+        sleep(70 * SECOND).await;
+        let summary = fleet.run_query("alice", 0).await.unwrap().summary;
+        assert_eq!(summary.status, Status::Complete, "{summary:?}");
+        let has_gap =
+            (summary.coverage.list_deleted_windows()).any(|it| it.until > fleet.get_time());
+        let searched_count = summary.coverage.count_searched_nodes();
+        assert!(searched_count == NODE_COUNT || has_gap, "{summary:?}");
+    }
+    sleep(900 * SECOND).await;
+    fleet.assert_no_fork();
+    for address in addresses {
+        (timeout(SECOND, fleet.wait_until_ready(address)).await)
+            .unwrap()
+            .unwrap();
+        let answer = fleet.run_query("alice", 0).await.unwrap();
+        assert_eq!(
+            find_status(&answer, address),
+            Some(NodeStatus::Complete),
+            "node {address}"
+        );
+    }
+}
+
+#[test]
+fn running_agents_are_listed_or_have_a_gap_under_random_changes() {
+    run_seeds_of("0..8", |seed| simulate(run_state_churn(seed)));
 }
 
 /// It cannot tell its disk from an old one, and only the third registrar may have the last change.

@@ -9,6 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 /// Beside the adopted inventory.
 pub const ROSTER_FILE_NAME: &str = "roster.signed";
@@ -35,6 +36,9 @@ pub(super) struct RosterState {
     spare: Mutex<Option<Arc<Roster>>>,
     /// The serial number in the file at `path`.
     stored_serial: Mutex<u64>,
+    /// The last number of [`TrustStore::request_confirmation`], and the last one that the registrars have answered.
+    requested_confirmation: AtomicU64,
+    received_confirmation: AtomicU64,
     pub pool_setup: Option<PoolSetup>,
 }
 
@@ -47,6 +51,8 @@ impl RosterState {
             current: RwLock::new(roster),
             commits: Mutex::default(),
             spare: Mutex::default(),
+            requested_confirmation: AtomicU64::default(),
+            received_confirmation: AtomicU64::default(),
             pool_setup: None,
             path,
         }
@@ -121,6 +127,26 @@ impl TrustStore {
         let is_foreign =
             |bytes: Vec<u8>| Roster::is_foreign_snapshot(&bytes, &self.get_credential());
         std::fs::read(&self.roster.path).is_ok_and(is_foreign)
+    }
+
+    /// Has the agent ask the registrars whether its roster is current. Returns the number of that request.
+    pub fn request_confirmation(&self) -> u64 {
+        let number = self.roster.requested_confirmation.fetch_add(1, SeqCst) + 1;
+        self.notify_listeners();
+        number
+    }
+
+    pub fn get_requested_confirmation(&self) -> u64 {
+        self.roster.requested_confirmation.load(SeqCst)
+    }
+
+    /// Records that the roster has every change that was confirmed before request `number`.
+    pub fn record_confirmation(&self, number: u64) {
+        self.roster.received_confirmation.fetch_max(number, SeqCst);
+    }
+
+    pub fn has_confirmation(&self, number: u64) -> bool {
+        self.roster.received_confirmation.load(SeqCst) >= number
     }
 
     pub fn get_pool_setup(&self) -> Option<&PoolSetup> {
