@@ -31,7 +31,7 @@ pub fn format_reused_name(name: &str) -> String {
 
 /// The inverse of [`format_reused_name`]. Any other `name` is unchanged.
 pub fn strip_reused_name(name: &str) -> &str {
-    name.strip_suffix(REUSED_NAME_SUFFIX).unwrap_or(name)
+    name.trim_end_matches(REUSED_NAME_SUFFIX)
 }
 
 impl Node {
