@@ -165,10 +165,15 @@ impl<'a> Exchange<'a> {
         if let Some(streams) = ping.streams {
             self.replace_streams(&mut state, streams);
         }
+        // The old machine of a moved node gets no announcement of its move.
+        let lacks_charter = is_roster_serial(version.serial)
+            && ping
+                .charter_serial
+                .is_some_and(|it| Some(it) < self.get_charter_serial());
         let was_cloned = self.is_clone_confirmed();
         self.check_instance(
             &mut state,
-            (ping.instance_id, ping.has_moved),
+            (ping.instance_id, ping.has_moved || lacks_charter),
             entry.map(|node| &node.address),
         );
         let is_verified = state.pongs.get(&*self.peer).is_some_and(|pong| {

@@ -20,7 +20,7 @@ use insitu_model::store::LogStore;
 use insitu_protocol::InventoryVersion;
 use insitu_protocol::runtime::{JobKind, Runtime, run_blocking};
 use insitu_query::Micros;
-use insitu_trust::{Inventory, Verifier, is_roster_serial};
+use insitu_trust::{Inventory, SignedInventory, TrustStore, Verifier, is_roster_serial};
 use notices::Finding;
 use parking_lot::Mutex;
 use spreading::Spreading;
@@ -162,7 +162,16 @@ impl Membership {
     fn has_moved(&self) -> bool {
         let inventory = self.verifier.get_inventory();
         let address = inventory.find_node(&self.node).map(|node| &node.address);
+        let is_moved_in = |charter: Arc<SignedInventory>| {
+            (charter.inventory.find_node(&self.node))
+                .is_some_and(|node| Some(&node.address) != address)
+        };
         address != self.installed_address.as_ref()
+            || (self
+                .verifier
+                .get_store()
+                .and_then(TrustStore::find_pending_charter))
+            .is_some_and(is_moved_in)
     }
 
     /// The opposite of [`insitu_trust::TrustStore::has_caught_up`], in a fleet with registrars.

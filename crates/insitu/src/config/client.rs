@@ -56,6 +56,8 @@ pub struct ClientSetup {
     addresses: HashMap<String, String>,
     /// The newer of the configured inventory and the one at `adopted_path`.
     inventory: RwLock<SignedInventory>,
+    /// Each with its address in the configured inventory, which the operator replaces after a move of all nodes.
+    installed_registrars: Vec<(String, String)>,
     /// Those of a charter that the registrars have yet to adopt. No later inventory lifts a revocation.
     pending_revocations: RwLock<HashSet<String>>,
     /// Where an inventory from a coordinator is stored.
@@ -87,6 +89,7 @@ impl ClientSetup {
             coordinators,
             addresses,
             default_links: file.link,
+            installed_registrars: list_registrars(&installed.inventory),
             inventory: RwLock::new(adopted.unwrap_or(installed)),
             pending_revocations: RwLock::default(),
             adopted_path,
@@ -129,7 +132,13 @@ impl ClientSetup {
 
     /// Fetches the roster from a registrar, if the fleet has any.
     pub async fn refresh_roster(&self) {
-        let registrars = list_registrars(&self.get_inventory());
+        let mut registrars = list_registrars(&self.get_inventory());
+        // Alternately, since the timeout covers only the first hedged request.
+        for (index, registrar) in self.installed_registrars.iter().enumerate() {
+            if !registrars.contains(registrar) {
+                registrars.insert(registrars.len().min(2 * index + 1), registrar.clone());
+            }
+        }
         if !registrars.is_empty()
             && let Ok(client) = RegistryClient::new(&self.credential, registrars)
             && let Ok(roster) = client.fetch_roster(false, REFRESH_TIMEOUT).await

@@ -342,6 +342,29 @@ fn revocation_reaches_a_returning_node_without_a_majority_of_the_registrars() {
     assert_output(&eve.run(&arguments).unwrap(), 1, "is revoked");
 }
 
+/// Bugs 1597 and 2203.
+#[test]
+fn fleet_whose_addresses_all_change_starts_in_sequence_and_its_clients_find_it() {
+    let mut pool = PoolInstallation::start("");
+    assert_eq!(pool.search_all(&[]).0, 0);
+    let path = pool.fixed.get_path("inventory.toml");
+    let mut text = fs::read_to_string(&path).unwrap();
+    for node in REGISTRARS {
+        text = text.replace(
+            &pool.fixed.read_setting(node, "address"),
+            &find_free_address(),
+        );
+        pool.fixed.stop_agent(node);
+    }
+    fs::write(path, text).unwrap();
+    assert_output(&pool.fixed.run_init(), 0, "inventory 3");
+    REGISTRARS
+        .iter()
+        .for_each(|node| pool.fixed.deploy_node(node));
+    let is_complete = || Ok(pool.fixed.admin.run(&SEARCH_ALL)?.exit_code == 0);
+    wait_until("a result is complete", TIMEOUT, is_complete).unwrap();
+}
+
 #[test]
 fn client_that_has_missed_a_termination_sees_no_conflict() {
     let mut pool = PoolInstallation::start("");
