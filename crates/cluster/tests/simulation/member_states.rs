@@ -254,3 +254,36 @@ fn known_issue_2201_registrar_votes_after_a_restart_while_another_is_down() {
         );
     });
 }
+
+/// Its name is retired, so it cannot return.
+#[test]
+#[should_panic(expected = "a running machine has no gap")]
+fn known_issue_2204_retired_machine_that_keeps_running_has_a_gap() {
+    simulate(async {
+        let fleet = PoolFleet::start(1, 3, 3).await;
+        let change = |inventory: &mut Inventory, _: &mut _| {
+            let pools = &mut Arc::make_mut(inventory.registry.as_mut().unwrap()).pools;
+            pools.get_mut(POOL).unwrap().is_ephemeral = false;
+        };
+        fleet.change_charter(change).await;
+        fleet.join_pool(3).await;
+        fleet.leave_pool(3).await;
+        sleep(1_000 * SECOND).await;
+        let start_time = fleet.get_time();
+        let nodes = fleet
+            .run_query("alice", 0)
+            .await
+            .unwrap()
+            .summary
+            .coverage
+            .nodes;
+        let mut gaps = nodes
+            .iter()
+            .filter(|it| it.node == get_name(3))
+            .flat_map(|it| &it.gaps);
+        assert!(
+            gaps.any(|gap| gap.window.until >= start_time),
+            "a running machine has no gap"
+        );
+    });
+}
