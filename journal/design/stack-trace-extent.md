@@ -28,7 +28,7 @@ exception or `Traceback` then starts an event.
 | Join, and mark the level | Kept, unless the record mentions a failure, ends in a colon or repeats the exception's message. Only queries on the level depend on it. No file of the samples gets the mark |
 
 An access line, a JSON record and a line that is no logger's record have no stack trace of their own, so there the split needs no mark.
-A pause of 2 s in the write history also splits. That evidence is lost when the history merges its spans, and the mark then remains.
+A pause of 2 s in the write history also splits. That evidence is lost when the history merges its spans, and the mark then remains. After a warning or an error there is no mark (bug 2231).
 
 ## Syslog
 

@@ -109,7 +109,8 @@ fn mark_continuation(record: &mut Record<'_>, format: &Format, line: &[u8]) {
     if record.format == LineFormat::Access {
         return;
     }
-    if repeated_header::is_frame_with_header(line, file.header_rules)
+    if (repeated_header::is_frame_with_header(line, file.header_rules)
+        || record.envelope.is_some() && trace_extent::is_inside_trace(line))
         && format.event_start.is_none()
     {
         record.mark_undecided(Reading::Continuation, None);

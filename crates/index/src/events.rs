@@ -93,7 +93,7 @@ pub struct Locator {
     pub offset: u64,
     /// Whole frames, one of which holds the event.
     pub frames: Range<u64>,
-    /// The bytes of `frames` that the index attributes to other events, or 0. See [`Locator::estimate_length`].
+    /// The bytes of `frames` that the parser or the index attributes to other events, or 0. See [`Locator::estimate_length`].
     pub excess_length: u32,
     pub time: Micros,
     pub resolution: Resolution,

@@ -559,7 +559,7 @@ pub struct FoundLines {
     pub count: u64,
     /// In descending order, or ascending with [`LineSearch::is_reversed`].
     pub keys: Vec<LineKey>,
-    /// For each key, an upper bound of the bytes of its event's text.
+    /// For each key, an estimate of the bytes of its event's text. It is an upper bound unless events interleave.
     pub sizes: Vec<u32>,
 }
 

@@ -56,7 +56,7 @@ pub fn parse_events(
         let locator = Locator {
             offset,
             frames,
-            excess_length: 0,
+            excess_length: event.frame.len().saturating_sub(event.raw.len() + 1) as u32,
             time: event.time,
             resolution: get_event_resolution(event),
             columns: event.columns.cloned(),

@@ -209,8 +209,13 @@ impl MultilineState {
         self.has_frame || self.trace_phase != TracePhase::Absent
     }
 
+    pub fn has_python_traceback(&self) -> bool {
+        self.has_python_traceback
+    }
+
+    /// Whether the first line is text with a level.
     pub fn has_level(&self) -> bool {
-        self.level.is_some()
+        self.level.is_some() && !self.has_whole_message
     }
 
     /// Whether the event has a stack trace whose every line has a header.
@@ -458,6 +463,17 @@ fn has_blank_time(state: &MultilineState, line: &[u8]) -> bool {
             line.get(end) == Some(&b' ') && Level::parse(&line[start..end]).is_some()
         }
     })
+}
+
+/// Whether `line` and the event's first line start with levels that are aligned on the right, as ` INFO` and `ERROR` are.
+fn has_padded_level(state: &MultilineState, line: &[u8]) -> bool {
+    let find_level_end = |line: &[u8]| {
+        let start = skip_while(line, 0, |byte| byte == b' ');
+        let end = skip_while(line, start, |byte| byte.is_ascii_uppercase());
+        (line.get(end) == Some(&b' ') && Level::parse(&line[start..end]).is_some()).then_some(end)
+    };
+    line.starts_with(b" ")
+        && find_level_end(line).is_some_and(|end| Some(end) == find_level_end(&state.head))
 }
 
 struct Trial<'a> {
@@ -713,7 +729,10 @@ impl<'a> Trial<'a> {
             state.awaits_first_frame = true;
             return Membership::Tentative;
         }
-        if self.is_padded_record(state, line) || has_blank_time(state, line) {
+        if self.is_padded_record(state, line)
+            || has_blank_time(state, line)
+            || has_padded_level(state, line)
+        {
             return Membership::Unrelated;
         }
         if std::mem::take(&mut state.awaits_detail) {

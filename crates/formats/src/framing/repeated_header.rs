@@ -103,8 +103,19 @@ fn is_indented_header(text: &[u8], rules: HeaderRules) -> bool {
 pub fn has_same_microsecond(head: &[u8], line: &[u8]) -> bool {
     const LENGTH: usize = "2024-03-05 10:00:00.123456".len();
     line.first_chunk::<LENGTH>().is_some_and(|time| {
-        Some(time) == head.first_chunk()
-            && matches!(time, [.., b'.' | b',', a, b, c, d, e, f] if [a, b, c, d, e, f].into_iter().all(u8::is_ascii_digit))
+        matches!(
+            time,
+            [
+                ..,
+                b'.' | b',',
+                _,
+                _,
+                _,
+                b'0'..=b'9',
+                b'0'..=b'9',
+                b'0'..=b'9'
+            ]
+        ) && Some(time) == head.first_chunk()
     })
 }
 
@@ -211,7 +222,7 @@ fn measure_indent(payload: &[u8]) -> usize {
 }
 
 /// Whether `text` has the form `at a.B.c(…)`, or `at … file:1:2` with or without parentheses.
-fn is_call(text: &[u8]) -> bool {
+pub fn is_call(text: &[u8]) -> bool {
     let Some(call) = text.strip_prefix(CALL_PREFIX.as_bytes()) else {
         return false;
     };

@@ -7,12 +7,13 @@ use crate::framing::stack_trace::{
     find_type_name, has_exception_name, has_stem, is_any_frame, is_class_line, is_frame,
     is_numbered_frame, mentions_failure,
 };
-use crate::framing::wrapped;
-use crate::scan::is_blank;
-use crate::tables::equals_any;
+use crate::framing::{repeated_header, wrapped};
+use crate::scan::{find_any, is_blank};
 use crate::tables::records::{
-    CAUSE_STEMS, GROUP_TRACEBACK, INCIDENT_STEMS, TRACEBACK, TRACEBACK_FRAME, TRACEBACK_QUOTE,
+    CAUSE_PREFIXES, CAUSE_STEMS, GROUP_TRACEBACK, INCIDENT_STEMS, TRACEBACK, TRACEBACK_FRAME,
+    TRACEBACK_QUOTE,
 };
+use crate::tables::{equals_any, starts_with_any};
 use crate::{Format, Level, Reading, Role};
 
 /// How far the lines of an event have come in its last stack trace.
@@ -54,6 +55,21 @@ pub fn starts_stack_trace(earlier: &[u8], later: &[u8]) -> bool {
     (lines.find(|line| !line.is_empty()))
         .is_some_and(|line| line == TRACEBACK.as_bytes() || has_exception_name(line))
         && previous.is_some_and(|line| !matches!(line, [b' ' | b'\t', ..] | [.., b':']))
+}
+
+/// Whether `line` is a frame or a cause. If that starts an event, a limit has parted it from the start of its stack trace.
+#[inline]
+pub fn is_inside_trace(line: &[u8]) -> bool {
+    match line {
+        [b' ' | b'\t', ..] => {
+            let text = line.trim_ascii_start();
+            let text = text[..find_any(text, 0, [b'\n'])].trim_ascii_end();
+            repeated_header::is_call(text)
+                || line.starts_with(TRACEBACK_FRAME.as_bytes())
+                    && memchr::memmem::find(text, b", in ").is_some()
+        }
+        _ => starts_with_any(line, &CAUSE_PREFIXES),
+    }
 }
 
 /// Whether the record `line` says that something went wrong or that more follows, so that a stack trace can be its own.

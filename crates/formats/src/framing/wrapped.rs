@@ -214,11 +214,16 @@ impl<'a> Entry<'a> for WrappedLine<'a> {
         file: &FileLayout,
     ) -> bool {
         let is_indented = output.first().copied().is_some_and(is_blank);
+        // A function of Go looks like a message such as `cache.miss`, so only its frame is evidence.
+        let is_function =
+            output.first().is_some_and(u8::is_ascii_lowercase) && !state.has_python_traceback();
         (is_confirmed || may_be_evidence(self.bytes, file))
-            && (state.has_frame()
+            && (state.has_frame() && !is_function
                 || state.has_prefixed_trace()
                 || stack_trace::is_trace_start(output)
-                || is_indented && state.has_level())
+                || is_indented
+                    && state.has_level()
+                    && !Header::parse(output, file.header_rules).is_level_leading)
     }
 
     fn is_part_of(&self, head: &Self, file: &FileLayout) -> bool {

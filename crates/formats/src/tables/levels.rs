@@ -138,3 +138,5 @@ pub const VERBOSITY_SCALE: &Scale = &[(0..=0, Info), (1..=4, Debug), (5..=9, Tra
 
 /// What the names of the usual level fields have.
 pub const LEVEL_NAME_STEMS: [&str; 3] = ["level", "lvl", "severity"];
+/// The same for the message of a record that has one of those.
+pub const MESSAGE_NAME_STEMS: [&str; 2] = ["msg", "message"];

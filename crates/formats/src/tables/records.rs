@@ -109,11 +109,13 @@ pub const INCIDENT_STEMS: [&str; 16] = [
 pub const CAUSE_PREFIXES: [&str; 2] = ["Caused by: ", "Wrapped by: "];
 
 /// What a line between two stack traces has if both are of one error.
-pub const CAUSE_STEMS: [&str; 5] = [
+pub const CAUSE_STEMS: [&str; 7] = [
     "caused by",
     "wrapped by",
     "root cause",
     "nested",
+    "next exception",
+    "inner exception",
     "traceback",
 ];
 

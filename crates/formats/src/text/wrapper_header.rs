@@ -4,7 +4,7 @@ use crate::Level;
 use crate::framing::stack_trace::has_stem;
 use crate::framing::{crash, trace_extent};
 use crate::structured::logfmt;
-use crate::tables::levels::LEVEL_NAME_STEMS;
+use crate::tables::levels::{LEVEL_NAME_STEMS, MESSAGE_NAME_STEMS};
 use crate::text::header::{Header, HeaderRules, MAX_DATE_BYTES};
 use crate::text::inner_record::{has_same_day, has_same_time_of_day};
 use crate::time::resolution::Resolution;
@@ -59,6 +59,7 @@ fn parse_output<'a>(
     let is_record = || {
         (output.starts_with(b"{\"") || logfmt::find_first_key(output).is_some())
             && has_stem(output, &LEVEL_NAME_STEMS)
+            && has_stem(output, &MESSAGE_NAME_STEMS)
     };
     if inner.is_level_leading && is_same_write {
         *header = Header {

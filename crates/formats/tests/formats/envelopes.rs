@@ -325,6 +325,50 @@ fn a_stack_trace_after_a_record_that_announces_none_may_be_an_error() {
 }
 
 #[test]
+fn records_whose_level_is_padded_are_separate_events() {
+    let lines = [
+        "ERROR shop: not paid",
+        " WARN shop: slow",
+        " INFO shop: paid",
+        "DEBUG shop: done",
+    ];
+    let wrap = |envelope: &fn(Timestamp, usize, &str) -> String| {
+        String::from_iter(lines.map(|line| envelope(get_time(0), 0, line)))
+    };
+    for log in ENVELOPES.iter().map(wrap).chain([lines.join("\n")]) {
+        assert_eq!(
+            list_values(&log, "level"),
+            ["error", "warn", "info", "debug"],
+            "{log}"
+        );
+    }
+}
+
+#[test]
+fn a_message_with_a_dot_does_not_continue_a_stack_trace_in_syslog() {
+    let lines = STACK_TRACES[0][0].lines().chain(["cache.miss"]);
+    let log = String::from_iter(lines.map(|line| ENVELOPES[4](get_time(0), 0, line)));
+    assert_eq!(count_lines(&log), [4, 1]);
+}
+
+#[test]
+fn the_rest_of_a_stack_trace_that_a_limit_has_cut_is_undecided() {
+    for envelope in [2, 3, 7, 8].map(|index| ENVELOPES[index]) {
+        for (line, expected_count) in [
+            ("\tat a.B.c(B.java:7)", 1),
+            ("Caused by: a.Fault", 1),
+            ("  File \"a.py\", line 6, in pay", 1),
+            ("  File \"a.py\", line 6", 0),
+            ("  at least 3 are left", 0),
+        ] {
+            let log = envelope(get_time(0), 0, "ERROR not paid")
+                + &envelope(get_time(90_000_000), 0, line);
+            assert_eq!(read(&log)[1].doubts.len(), expected_count, "{log}");
+        }
+    }
+}
+
+#[test]
 fn the_records_of_one_syslog_tag_stay_separate() {
     for messages in [
         [

@@ -116,6 +116,28 @@ fn stack_trace_that_is_written_after_a_record_has_its_own_time() {
 }
 
 #[test]
+#[should_panic(expected = "the line has joined its record")]
+fn known_issue_2231_line_after_a_pause_stays_an_event_as_its_log_grows() {
+    let mut node = Node::new(false);
+    for hour in 0..47 {
+        let record = format!(
+            "2024-03-{:02}T{:02}:00:00Z INFO started\n",
+            5 + hour / 24,
+            hour % 24
+        );
+        for (text, time) in [
+            (&*record, hour * HOUR),
+            ("out of memory\n", hour * HOUR + HOUR / 2),
+        ] {
+            write_at(&mut node, "a.log", text, time);
+            node.open_snapshot();
+        }
+    }
+    let (count, _) = search_lines(&*node.open_snapshot(), "memory started", Window::ALL);
+    assert_eq!(count, 0, "the line has joined its record");
+}
+
+#[test]
 fn banner_is_not_later_than_the_first_timestamp() {
     let mut node = Node::new(true);
     let text = "banner\n".to_owned() + &format_json(1) + &format_json(9);

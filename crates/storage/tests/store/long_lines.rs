@@ -52,6 +52,33 @@ fn page_is_cut_by_bytes_before_any_line_is_read() {
     assert_eq!(page.key_count, 0);
 }
 
+/// Bug 1705. The stack traces of two streams overlap, so that they all share one frame.
+#[test]
+fn events_of_one_long_frame_do_not_fill_a_page_each() {
+    const TRACE_COUNT: usize = 40;
+    let format_lines = |stream: &str, text: &str, count: usize| {
+        format!("2023-11-14T22:13:00Z {stream} F {text}\n").repeat(count)
+    };
+    let content = String::from_iter((0..TRACE_COUNT).map(|index| {
+        let [stream, other] = [index, index + 1].map(|index| ["stdout", "stderr"][index % 2]);
+        let frame = "\tat a.B.c(B.java:7)";
+        format_lines(stream, "a.LockException: held", 1)
+            + &format_lines(other, frame, usize::from(index > 0))
+            + &format_lines(stream, frame, 100)
+    }));
+    let [logs, index] = [0; 2].map(|_| tempfile::tempdir().unwrap());
+    write_log(&logs.path().join("a.log"), content.as_bytes());
+    for store in [
+        open_scanning(logs.path()),
+        open_indexed(logs.path(), create_index_config(index.path())),
+    ] {
+        let snapshot = store.open_snapshot(Arc::default());
+        let (_, keys) = find_lines(&*snapshot, "held", Window::ALL, 100);
+        let page = snapshot.read_line_page(&keys, 0, 2 * content.len() as u64);
+        assert_eq!(page.key_count, TRACE_COUNT);
+    }
+}
+
 #[test]
 fn page_of_many_interleaved_files_scans_each_a_few_times() {
     let logs = tempfile::tempdir().unwrap();

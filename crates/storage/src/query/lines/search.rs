@@ -13,6 +13,24 @@ use std::sync::Arc;
 const MAX_STORED_EVENTS: usize = 20_000;
 const MAX_UNRESERVED_EVENTS: usize = 1_000;
 
+/// Divides the length of a long frame among those of `events` that the index estimates at all of it. Otherwise each would
+/// fill a page, and each page parse the whole frame.
+fn share_frame_lengths(events: &mut [FoundEvent]) {
+    const MIN_FRAME_BYTES: u64 = 64 << 10;
+    let get_frame = |event: &FoundEvent| (event.generation, event.locator.frames.start);
+    let mut unknown = Vec::from_iter(events.iter_mut().filter(|event| {
+        event.locator.excess_length == 0 && event.locator.estimate_length() >= MIN_FRAME_BYTES
+    }));
+    unknown.sort_unstable_by_key(|event| get_frame(event));
+    for group in unknown.chunk_by_mut(|left, right| get_frame(left) == get_frame(right)) {
+        let length = group[0].locator.estimate_length();
+        let excess_length = (length - length / group.len() as u64) as u32;
+        for event in group {
+            event.locator.excess_length = excess_length;
+        }
+    }
+}
+
 impl NodeSnapshot {
     pub fn search_lines(&self, search: &LineSearch<'_>) -> FoundLines {
         let sink = NewestSink::new(search, &self.shared.node);
@@ -29,6 +47,7 @@ impl NodeSnapshot {
             &sink,
         );
         let (count, mut events) = sink.into_events();
+        share_frame_lengths(&mut events);
         let create_key = |(time, id)| LineKey {
             time,
             node: self.shared.node.as_str().into(),
