@@ -8,7 +8,8 @@ use crate::framing::envelope::Envelope;
 use crate::framing::frame::{Frame, Framer, Piece};
 use crate::framing::interleaved::Run;
 use crate::framing::line::{Line, decode_text, trim_line};
-use crate::framing::{message_lines, stack_trace, wrapped};
+use crate::framing::{message_lines, stack_trace, trace_extent, wrapped};
+use crate::limits::MAX_FRAME_BYTES;
 use crate::skeleton::{Effort, SkeletonCache};
 use crate::structured::delimited::Columns;
 use crate::structured::{journal, journal_json, json, otlp};
@@ -174,6 +175,9 @@ impl EventReader {
             let mut visit = |event: &Event<'_>| is_stopped |= visit(event).is_break();
             if !framer.runs.is_empty() {
                 self.read_runs(bytes, &frame, &mut framer.runs, &mut visit);
+                if frame.range.len() > MAX_FRAME_BYTES / 2 {
+                    self.clock.state.cut_time = self.clock.state.get_time();
+                }
             } else if framer.pieces.is_empty() {
                 self.read_lines(bytes, &frame, &mut visit);
                 if !self.format.context.layout.columns.is_empty() {
@@ -455,6 +459,10 @@ fn emit_event(
         message_lines::advance_clock(record, text, format, clock, own, layout);
     if record.format == LineFormat::Journal && resolution == Resolution::Microsecond {
         resolution = journal::find_queue(record).map_or(resolution, Resolution::Queued);
+    }
+    if let Some(cut_time) = clock.state.cut_time {
+        clock.state.cut_time =
+            trace_extent::review_after_cut(record, time - cut_time).then_some(cut_time);
     }
     let (canonical, mut fields, mut skeleton) = (&record.canonical, record.get_fields(), skeleton);
     if record.envelope.is_some()

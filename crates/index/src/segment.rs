@@ -29,7 +29,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Ends every segment. Its last byte is the format's version, and a file of another version counts as absent.
-const MAGIC: [u8; 8] = *b"insitu\0\x23";
+const MAGIC: [u8; 8] = *b"insitu\0\x24";
 /// The position of the header, and then [`MAGIC`].
 const FOOTER_BYTES: usize = 4 + MAGIC.len();
 

@@ -5,7 +5,7 @@ use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::Record;
 use crate::framing::stack_trace::{
     find_type_name, has_exception_name, has_stem, is_any_frame, is_class_line, is_frame,
-    is_numbered_frame, mentions_failure,
+    is_numbered_frame, is_trace_line, is_trace_start, mentions_failure,
 };
 use crate::framing::{repeated_header, wrapped};
 use crate::scan::{find_any, is_blank};
@@ -14,7 +14,8 @@ use crate::tables::records::{
     TRACEBACK_QUOTE,
 };
 use crate::tables::{equals_any, starts_with_any};
-use crate::{Format, Level, Reading, Role};
+use crate::time::timestamp::MICROS_PER_SECOND;
+use crate::{Format, Level, Micros, Reading, Role};
 
 /// How far the lines of an event have come in its last stack trace.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -72,6 +73,23 @@ pub fn is_inside_trace(line: &[u8]) -> bool {
     }
 }
 
+/// Marks `record`, which is `delay` after a frame that the size limit has ended among open events, if it may be the rest of
+/// one of those. Returns whether a later event may be too.
+#[cold]
+pub fn review_after_cut(record: &mut Record<'_>, delay: Micros) -> bool {
+    const MAX_DELAY: Micros = 2 * MICROS_PER_SECOND;
+    let message = record.canonical.message.unwrap_or_default();
+    let line = &message[..find_any(message, 0, [b'\n'])];
+    let is_recent = delay.abs() <= MAX_DELAY;
+    if is_recent
+        && (is_trace_start(line) || is_trace_line(line) || has_exception_name(line))
+        && !record.may_be_continuation()
+    {
+        record.mark_undecided(Reading::Continuation, None);
+    }
+    is_recent
+}
+
 /// Whether the record `line` says that something went wrong or that more follows, so that a stack trace can be its own.
 pub fn announces_trace(line: &[u8]) -> bool {
     line.trim_ascii_end().ends_with(b":")
@@ -126,7 +144,11 @@ pub fn review_level(record: &mut Record<'_>, format: &Format, text: &[u8]) {
     }
     let (file, arena) = (&format.context.layout, record.arena);
     let mut lines = (text.split(|&byte| byte == b'\n'))
-        .map(|line| wrapped::find_output(line, file, arena).unwrap_or(line))
+        .map(|line| {
+            wrapped::find_output(line, file, arena)
+                .unwrap_or(line)
+                .trim_ascii_end()
+        })
         .peekable();
     let head = lines.peek().copied().unwrap_or_default();
     let Some(exception) = lines.find(|line| may_start_trace(line)) else {

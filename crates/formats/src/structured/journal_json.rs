@@ -10,7 +10,7 @@ use crate::parse::{add_logged_fields, add_message_fields};
 use crate::scan::{find_any, parse_decimal};
 use crate::structured::json_scanner::{Scalar, Scanner};
 use crate::structured::{json, logfmt};
-use crate::{Format, LineFormat, Reading, Role};
+use crate::{Format, LineFormat, Role};
 use bumpalo::Bump;
 use memchr::memmem::Finder;
 use std::ops::Range;
@@ -216,17 +216,7 @@ pub fn add_entries<'a>(record: &mut Record<'a>, format: &'a Format, text: &'a [u
     if let Some(text) = record.canonical.message.filter(|_| has_several_lines) {
         trace_extent::review_level(record, format, text);
     }
-    if trace_extent::is_inside_trace(message) && format.event_start.is_none() && is_output(record) {
-        record.mark_undecided(Reading::Continuation, None);
-    }
     record.add_alias("unit", "_SYSTEMD_UNIT");
-}
-
-/// Whether the entry is a line of the output of a service or a container.
-fn is_output(record: &Record<'_>) -> bool {
-    [&b"_STREAM_ID"[..], b"CONTAINER_ID_FULL"]
-        .iter()
-        .any(|name| record.find_field(name).is_some())
 }
 
 /// Every line of a service's output has the priority 6 unless it asks for another, and every line of a container's has that of

@@ -37,6 +37,8 @@ pub struct ReadState {
     /// The first timestamp is in the second pass of an hour that daylight saving repeats.
     pub starts_in_second_pass: bool,
     pub(crate) message_end: MessageEnd,
+    /// The time of the last event of a frame that the size limit may have ended, while the rest of such an event can follow.
+    pub(crate) cut_time: Option<Micros>,
     /// Those of the last header, unless they are the file's initial ones.
     pub(crate) columns: Option<Arc<Columns>>,
 }

@@ -353,7 +353,7 @@ fn a_message_with_a_dot_does_not_continue_a_stack_trace_in_syslog() {
 
 #[test]
 fn the_rest_of_a_stack_trace_that_a_limit_has_cut_is_undecided() {
-    for envelope in [2, 3, 7, 8].map(|index| ENVELOPES[index]) {
+    for envelope in [2, 3].map(|index| ENVELOPES[index]) {
         for (line, expected_count) in [
             ("\tat a.B.c(B.java:7)", 1),
             ("Caused by: a.Fault", 1),
@@ -366,6 +366,37 @@ fn the_rest_of_a_stack_trace_that_a_limit_has_cut_is_undecided() {
             assert_eq!(read(&log)[1].doubts.len(), expected_count, "{log}");
         }
     }
+}
+
+/// Bug 1715. One of the two processes is always inside a stack trace.
+#[test]
+fn the_rests_of_stack_traces_that_the_size_limit_has_cut_in_the_journal_are_undecided() {
+    let exception = format!("a.LockException: {}", "x".repeat(60_000));
+    let lines = [
+        "ERROR not paid",
+        &exception,
+        "\tat a.B.c(B.java:7)",
+        "Caused by: a.Fault",
+    ];
+    let log = String::from_iter((0..1400).map(|index| {
+        let (process, number) = (index % 2, index / 2 + 2 * (index % 2));
+        ENVELOPES[7](
+            get_time(index * 20_000),
+            process,
+            lines[number % lines.len()],
+        )
+    }));
+    let events = read_in_chunks(&make_format(), 0, log.as_bytes(), 0..log.len(), usize::MAX);
+    let rests = Vec::from_iter(
+        events[2..]
+            .iter()
+            .filter(|it| !it.message.starts_with("ERROR")),
+    );
+    assert!(!rests.is_empty() && rests.iter().all(|it| it.doubts == [None]));
+    assert_eq!(
+        events.iter().filter(|it| !it.doubts.is_empty()).count(),
+        rests.len()
+    );
 }
 
 #[test]
