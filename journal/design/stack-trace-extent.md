@@ -49,7 +49,9 @@ Instructions of the read loop, by callgrind. The events, levels, times and IDs o
 
 | Input | Change |
 | --- | --- |
-| The samples | -0.1% to +2.1%, and up to +4.4% on two of under 100 KB |
-| Syslog without stack traces | -1.9% to +0.6%. RFC 5424: +3.2%, and +28% before its message was found by counting columns |
+| The samples | +0.7% to +2.0%, and up to +5% on two of about 100 KB or less |
+| Syslog without stack traces | -1.9% to +0.7%. RFC 5424: +3.2%, and +28% before its message was found by counting columns |
 | Syslog in which 6% of the lines are stack traces of four processes | +23% |
-| The same lines in a plain file, CRI and the journal | +1.8%, +4.2% and +1.3% |
+| The same lines in a plain file, CRI and the journal | +1.0%, +3.6% and +1.3% |
+
+Forcing the boundary test inline made the samples 0.5% slower.

@@ -498,3 +498,35 @@ fn a_message_does_not_supply_the_unit_of_its_entry() {
         ["a.service", "7"]
     );
 }
+
+/// `read` checks that the frames are the same if they are read alone or in chunks.
+#[test]
+fn invariants_hold_on_shuffled_lines_of_wrapped_output() {
+    let traces = STACK_TRACES.concat();
+    let mut lines = Vec::from_iter(traces.iter().flat_map(|text| text.lines()).chain(REQUESTS));
+    lines.extend([
+        "ERROR failed:",
+        " INFO paid",
+        "[7-1] ERROR:  deadlock",
+        "[7-2] DETAIL:  waits",
+        "#033[31mé#015",
+    ]);
+    for seed in 0..500 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let envelope = ENVELOPES[*[0, 1, 4, 5, 6].choose(random).unwrap()];
+        let (mut micros, healthy_share) = (0, *[0.0, 0.5, 0.97].choose(random).unwrap());
+        read(String::from_iter((0..random.random_range(1..150)).map(
+            |_| {
+                micros += [10, 10, 10, 30_000, 1_500_000].choose(random).unwrap();
+                let line = match random.random_bool(healthy_share) {
+                    true => ["INFO paid", "WARN slow", "ready"].choose(random),
+                    false => lines.choose(random),
+                };
+                match random.random_bool(0.03) {
+                    true => format!("{}\n", line.unwrap()),
+                    false => envelope(get_time(micros), random.random_range(0..2), line.unwrap()),
+                }
+            },
+        )));
+    }
+}
