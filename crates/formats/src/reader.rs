@@ -413,6 +413,9 @@ impl TextParser<'_> {
                 .prevalent_names
                 .apply(&mut record, &self.classifier.format);
             record.resolve_ids(&self.classifier.format);
+            if record.envelope.is_some() {
+                record.mark_pod_mentions();
+            }
             if let Some(key) = key.filter(|&key| admission.count_miss(key, table)) {
                 created = table
                     .create_skeleton(key, &record, text)

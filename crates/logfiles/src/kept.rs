@@ -12,7 +12,7 @@ pub fn get_kept_directory(directory: &Path) -> PathBuf {
 }
 
 /// The path that a kept log had, from which its IDs derive. Any other path is unchanged.
-pub(crate) fn get_original_path(path: &Path) -> Cow<'_, Path> {
+pub fn get_original_path(path: &Path) -> Cow<'_, Path> {
     match path.iter().any(|name| name == KEPT_DIRECTORY_NAME) {
         true => Cow::Owned(
             path.iter()

@@ -69,7 +69,7 @@ pub use discovery::MAX_FILE_COUNT;
 pub use error::{CatalogError, GlobError, Problem, ReadError, SkippedFile};
 pub use generation::Generation;
 pub use identity::{Original, Repetition};
-pub use kept::get_kept_directory;
+pub use kept::{get_kept_directory, get_original_path};
 pub use mark::ContentMark;
 pub use names::{has_compression_extension, may_be_log};
 pub use pattern::SourcePaths;

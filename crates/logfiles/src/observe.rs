@@ -13,7 +13,7 @@ use crate::mounts::{MountGuard, MountTable, Mounts};
 use crate::names::{NameRank, strip_compression};
 use crate::pattern::Pattern;
 use crate::reconcile::{CatalogState, StreamState};
-use crate::screening::{FileKind, screen_file};
+use crate::screening::{FileKind, is_shredded, screen_file};
 use crate::stamp::{FileId, MODIFICATION_TIME_RESOLUTION, Stamp};
 use foldhash::{HashMap, HashSet};
 use rustix::fs::{Mode, OFlags};
@@ -338,6 +338,7 @@ impl Observer for FileObserver<'_> {
             };
             observation.fingerprints.push(fingerprint.clone());
             match screen_file(member, files.get_name(), &fingerprint) {
+                Ok(FileKind::Log) if is_shredded(member, &fingerprint, &files.members) => {}
                 Ok(FileKind::Log) => observation.contents.push((member_index, fingerprint)),
                 Ok(FileKind::Skipped(cause)) => observation.add_skipped_file(member, cause),
                 Ok(FileKind::Other) => {}

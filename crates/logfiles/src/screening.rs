@@ -1,5 +1,6 @@
 //! Decides from a file's name and first bytes whether it is a log that can be read.
 
+use crate::comparison::have_same_base_name;
 use crate::decode::{Compression, MAGIC_LENGTH};
 use crate::discovery::Member;
 use crate::error::ReadError;
@@ -68,6 +69,19 @@ pub(crate) fn screen_file(
             FileKind::Other
         },
     )
+}
+
+/// Whether `member` has random bytes beside its archive among `members`, as logrotate's `shred` leaves it before the deletion.
+pub(crate) fn is_shredded(member: &Member, fingerprint: &Fingerprint, members: &[Member]) -> bool {
+    let is_archive = |other: &Member| {
+        has_compression_extension(other.get_name())
+            && have_same_base_name(&other.real_path, &member.real_path)
+    };
+    fingerprint.is_binary
+        && fingerprint.compression.is_none()
+        && str::from_utf8(&fingerprint.head).is_err()
+        && !has_time_of_day(&fingerprint.head)
+        && members.iter().any(is_archive)
 }
 
 /// Whether `name` is that of a file that a web server keeps compressed with Brotli.

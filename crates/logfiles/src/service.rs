@@ -13,7 +13,11 @@ fn compile_regex(pattern: &str) -> Regex {
     Regex::new(pattern).expect("the pattern is a valid constant")
 }
 
-pub(crate) fn derive_service(stream_path: &Path) -> String {
+/// Kubernetes cuts the prefix of a generated name so that the name has this length.
+const MAX_POD_NAME_LENGTH: usize = 63;
+
+/// The pod's name, if `stream_path` is that of a container's log.
+pub(crate) fn find_pod_name(stream_path: &Path) -> Option<&str> {
     static KUBELET_LAYOUTS: LazyLock<[Regex; 2]> = LazyLock::new(|| {
         [
             // NAMESPACE_POD_UID/CONTAINER/RESTART.log
@@ -22,6 +26,14 @@ pub(crate) fn derive_service(stream_path: &Path) -> String {
             compile_regex(r"(?:^|/)([^/_]+)_[^/_]+_[^/_]+-[0-9a-f]{64}\.log$"),
         ]
     });
+    let path = stream_path.to_str()?;
+    let captures = KUBELET_LAYOUTS
+        .iter()
+        .find_map(|layout| layout.captures(path))?;
+    Some(captures.get(1)?.as_str())
+}
+
+pub(crate) fn derive_service(stream_path: &Path) -> String {
     static DEPLOYMENT_SUFFIX: LazyLock<Regex> = LazyLock::new(|| {
         compile_regex(&format!(
             "-(?:{RANDOM}{{6,10}}|[0-9a-f]{{8,10}})-[a-z0-9]{{5}}$"
@@ -30,15 +42,14 @@ pub(crate) fn derive_service(stream_path: &Path) -> String {
     // Outside the kubelet's layouts, such a suffix could be an instance number or an abbreviation.
     static POD_SUFFIX: LazyLock<Regex> =
         LazyLock::new(|| compile_regex(&format!(r"-(?:{RANDOM}{{5}}|\d+)$")));
+    static CUT_SUFFIX: LazyLock<Regex> =
+        LazyLock::new(|| compile_regex(&format!("(?:-{RANDOM}{{0,10}})?{RANDOM}{{5}}$")));
 
-    let path = stream_path.to_string_lossy();
-    if let Some(captures) = KUBELET_LAYOUTS
-        .iter()
-        .find_map(|layout| layout.captures(&path))
-    {
-        let pod = &captures[1];
+    if let Some(pod) = find_pod_name(stream_path) {
         let suffix = if DEPLOYMENT_SUFFIX.is_match(pod) {
             &DEPLOYMENT_SUFFIX
+        } else if pod.len() == MAX_POD_NAME_LENGTH && CUT_SUFFIX.is_match(pod) {
+            &CUT_SUFFIX
         } else {
             &POD_SUFFIX
         };
@@ -67,6 +78,17 @@ impl Stream {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn pods_of_a_deployment_with_a_name_of_any_length_have_one_service() {
+        for length in 40..=63 {
+            let deployment = format!("shop-{}", "a".repeat(length - 5));
+            let prefix = format!("{deployment}-7b598fc7d9-");
+            let pod = format!("{}x7k2p", &prefix[..prefix.len().min(58)]);
+            let path = format!("/var/log/pods/shop_{pod}_0b1e-77/app/0.log");
+            assert_eq!(derive_service(path.as_ref()), deployment[..length.min(58)]);
+        }
+    }
 
     #[test]
     fn service_is_the_name_without_suffixes() {

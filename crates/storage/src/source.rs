@@ -100,9 +100,11 @@ impl Source {
         for (name, value) in path_fields.unwrap_or_default() {
             fields.labels.entry(name.to_owned()).or_insert(value);
         }
+        let original_path = insitu_logfiles::get_original_path(&stream.path);
+        let original_path = original_path.to_string_lossy();
         if let Some(pattern) = &self.path_pattern
             && let Some(captures) = pattern
-                .captures(&stream_path)
+                .captures(&original_path)
                 .or_else(|| pattern.captures(&fields.path))
         {
             for name in pattern.capture_names().flatten() {

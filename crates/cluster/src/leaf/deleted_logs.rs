@@ -13,6 +13,8 @@ use std::cmp::Reverse;
 
 /// Past this many entries that are no holes, the older ones become one without a path.
 const MAX_NAMED_CONTENT_COUNT: usize = 16;
+/// The same for holes.
+const MAX_NAMED_HOLE_COUNT: usize = 32;
 
 impl Leaf {
     pub fn report_deleted_logs(&self, report: &mut LeafReport) {
@@ -132,16 +134,16 @@ fn merge_contents(mut contents: Vec<DeletedContent>) -> Vec<DeletedContent> {
     });
     contents.sort_by_key(|content| (!content.is_hole, Reverse(content.window.until)));
     let hole_count = contents.partition_point(|content| content.is_hole);
-    let unnamed = contents.split_off(contents.len().min(hole_count + MAX_NAMED_CONTENT_COUNT));
-    for may_match in [true, false] {
-        let unnamed = unnamed
-            .iter()
-            .filter(|content| content.may_match == may_match);
+    let mut unnamed = contents.split_off(contents.len().min(hole_count + MAX_NAMED_CONTENT_COUNT));
+    unnamed.extend(contents.drain(hole_count.min(MAX_NAMED_HOLE_COUNT)..hole_count));
+    for (is_hole, may_match) in [(true, true), (true, false), (false, true), (false, false)] {
+        let unnamed = (unnamed.iter())
+            .filter(|content| (content.is_hole, content.may_match) == (is_hole, may_match));
         let window = unnamed.map(|content| content.window).reduce(Window::unite);
         contents.extend(window.map(|window| DeletedContent {
             window,
             path: None,
-            is_hole: false,
+            is_hole,
             may_match,
         }));
     }

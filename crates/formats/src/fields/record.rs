@@ -6,6 +6,7 @@ use crate::fields::meaning::Meaning;
 use crate::fields::name_table::NameTable;
 use crate::fields::rank::{Origin, Rank, priority};
 use crate::limits::MAX_FIELD_COUNT;
+use crate::tables::equals_any;
 use crate::time::timestamp::Timestamp;
 use crate::{Alternative, EnvelopeFormat, Field, Level, LineFormat, Nesting, Role, SparseArray};
 use bumpalo::Bump;
@@ -243,6 +244,16 @@ impl<'a> Record<'a> {
                 is_mention: self.origin <= Origin::Message,
                 nesting: Nesting::default(),
             });
+        }
+    }
+
+    /// The path of a container's log names its own pod. A line that names one, as a controller's does, only mentions it.
+    pub fn mark_pod_mentions(&mut self) {
+        let names_pod = |name: &[u8]| {
+            equals_any(name, &["namespace", "pod", "container"]) || name.starts_with(b"pod_labels.")
+        };
+        for field in self.fields.iter_mut().filter(|field| names_pod(field.name)) {
+            field.is_mention = true;
         }
     }
 

@@ -344,7 +344,8 @@ impl<'a> Walk<'a> {
             && names::has_ambiguous_extension(stream_name);
         let directory_name = member.real_path.parent().and_then(Path::file_name);
         member.is_archived = member.rank != NameRank::Live
-            && directory_name.is_some_and(names::is_archive_directory);
+            && directory_name.is_some_and(names::is_archive_directory)
+            && crate::service::find_pod_name(&stream.path).is_none();
         if member.is_archived {
             move_to_parent(&mut stream.real_path);
             move_to_parent(&mut stream.path);

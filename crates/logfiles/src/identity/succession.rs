@@ -189,7 +189,13 @@ impl<'a> Candidates<'a> {
         }
         // Lines that are appended between the copy and the truncation of `copytruncate` are lost.
         let is_whole = stamp.modified >= old_stamp.modified && !is_shorter;
+        // logrotate gives an archive the modification time that the live file had before the rotation.
+        let is_compressed_form = file.fingerprint.compression.is_some()
+            && old.fingerprint.compression.is_none()
+            && !is_shorter
+            && have_same_base_name(&file.member.real_path, Path::new(&*old.real_path));
         let is_late_enough = is_whole
+            || is_compressed_form
             || (file.fingerprint.prefix_hash.is_some()
                 && stamp.modified >= old.get_first_write_time());
         let has_set_time = stamp.born.is_none_or(|born| stamp.modified < born);

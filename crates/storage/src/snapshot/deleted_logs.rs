@@ -458,7 +458,7 @@ impl State {
         if window.since >= window.until {
             return Vec::new();
         }
-        // Past its known events, a live log cannot have reached further than the start of its stream's next file.
+        // Past its known events, a live log cannot have reached further than the first timestamp of its stream's next file.
         let known_until = log.window.until.min(window.until);
         let next_starts = (self.listed.values())
             .filter(|other| {
@@ -466,7 +466,7 @@ impl State {
                     && other.stream_hash == log.stream_hash
                     && other.window.since >= known_until
             })
-            .map(|other| other.window.since);
+            .map(|other| other.window.since.saturating_add(1));
         let lost_window = Window {
             until: next_starts.fold(window.until, Micros::min),
             ..window
