@@ -20,6 +20,25 @@ If the two counts lie on different sides of the bound, the condition is undecide
 
 Evaluations bypass the explanation of empty results, which would add several requests to nearly every one.
 
+## What a loss adds to a group
+
+A trace that loses the node with its value of `by` counts in another group, and one that loses its pair counts twice. The remaining logs are those of a healthy fleet with other traffic (2156 to 2158, 2063).
+
+| Option | Result, by reasoning |
+| --- | --- |
+| No lower bound for any group while a node is missing | No alert with `by` starts among 2,000 nodes |
+| The matches that the firing groups have lost | The first design. It misses groups below the bound, and an alert that a termination holds hides the next incident (2142) |
+| The decrease of all groups since the loss | With many groups, noise alone is most of the total |
+| The lost node's share of the matches | A database is in every trace, so the failure of its agent hides every incident |
+| **The least of that share, that decrease and the group's increase** | Chosen. It needs timelines before the loss, so they are read whenever the total is a third of the bound |
+
+A trace whose steps are all on the lost node vanishes, and is no part of the share. The generated test has 2,000 fleets with a steady load, 20 evaluations each, and compares the alerts with those of the same fleet without faults.
+It models the results, so the scripts of these bugs cover the requests.
+
+A query doubts an absence for `margin`, an hour, after a deleted log, and for 15 more minutes after `node leave`. With one scale-in an hour, no absence alert would ever start (2143).
+Alerts use `lookback` and the time of the removal instead. `{finished} and not {enqueued}` needs more if jobs are long. Other nodes' jobs show that, since a request with a short margin then has more matches.
+If the terminated node was the only one, nothing shows it (2261). Counting with the short margin in every evaluation and remembering the difference would, at twice the cost of each such rule.
+
 ## The HTTP client
 
 hyper was already linked for the server, so its client and `hyper-rustls` add five crates on Linux. An agent calls none of them. An idle agent has 8.1 MB of anonymous memory and 37 MB resident,

@@ -20,7 +20,7 @@ const AGGREGATE_PARAMETERS: [&str; 8] = [
     "by", "step", "value", "distinct", "share", "offset", "sort", "top",
 ];
 /// These decide what matches and how it is grouped. An alert ignores the others, which only shape the output.
-const COUNT_PARAMETERS: [&str; 16] = [
+pub const COUNT_PARAMETERS: [&str; 17] = [
     "query",
     "since",
     "until",
@@ -31,6 +31,7 @@ const COUNT_PARAMETERS: [&str; 16] = [
     "link",
     "no_link",
     "certain",
+    "group",
     "lookback",
     "margin",
     "settle",

@@ -19,6 +19,12 @@ use insitu_query::{Dating, Micros, Resolution};
 /// Why a trace that is named by a request ID is only possible while there is a gap.
 pub const UNPAIRED_REASON: &str =
     "a missing or partial node, or a deleted log, may link this request ID to a trace";
+/// Why an absence is only possible near the time of a deleted log.
+pub const DELETED_LOG_REASON: &str =
+    "a log of that time has been deleted, so a negated step may have occurred";
+/// Why a call that logged parent IDs show is only possible while there is a gap.
+pub const UNCOVERED_CALL_REASON: &str =
+    "a missing or deleted log may have a span between the two; `>>` needs no such log";
 
 /// In increasing order of certainty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -181,9 +187,7 @@ impl Outcome {
             Outcome::UnsettledAbsence => {
                 "newer than --settle, so a negated step may still occur".into()
             }
-            Outcome::DeletedLogAbsence => {
-                "a log of that time has been deleted, so a negated step may have occurred".into()
-            }
+            Outcome::DeletedLogAbsence => DELETED_LOG_REASON.into(),
             Outcome::PossibleNegatedMatch => "the negated pattern has a possible match".into(),
             Outcome::PossibleCopies => {
                 "events within 500 ms in two files may be one record; if no file repeats another, set `has_copies = false`".into()
@@ -195,7 +199,7 @@ impl Outcome {
             Outcome::InferredNesting => "no logged parent ID proves the call, which is inferred from timestamps".into(),
             Outcome::UnknownParent => "timestamps do not suggest the call, but only a logged parent ID (`fields.parent_span_id`) rules it out; `~>` leaves such matches out".into(),
             Outcome::InferredSpanStart => "the span's duration depends on a call that is inferred from timestamps".into(),
-            Outcome::UncoveredCall => "a missing or deleted log may have a span between the two; `>>` needs no such log".into(),
+            Outcome::UncoveredCall => UNCOVERED_CALL_REASON.into(),
             Outcome::UnknownSpanDuration => "the span has one event, which states no duration".into(),
             Outcome::UncoveredSpan => "a missing or deleted log may change the span's duration".into(),
             Outcome::UnsettledSpan => "newer than --settle, so the span may still be running".into(),

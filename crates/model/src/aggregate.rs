@@ -21,7 +21,7 @@ pub use group_filter::GroupFilter;
 pub use omission::Contenders;
 pub use ranking::SortOrder;
 pub(crate) use rows::escape_invalid_bytes;
-pub use rows::{Measures, Row, compute_fraction};
+pub use rows::{BYTES_MARK, Measures, Row, compute_fraction};
 pub use sketch::{PERCENTILE_ERROR, Sketch, ValueSummary};
 pub use values::ValueKinds;
 

@@ -1,13 +1,15 @@
 //! Evaluates the alerts of the saved queries, and sends them to Alertmanager. docs/guide/alerts.md has the rules.
 //!
 //! Replicas share nothing. Each repeats its firing alerts with an expiry and never sends a resolve, so an alert ends
-//! only once no replica has it. `observation` runs the requests, `state` decides what fires by their `losses`,
-//! `state_file` stores that, and `message` words it.
+//! only once no replica has it. `observation` runs the requests, with a `sample` of a pattern's timelines. `state` decides
+//! what fires by their `losses` and by the `baselines` from before those, `state_file` stores that, and `message` words it.
 
 mod alertmanager;
+mod baselines;
 mod losses;
 mod message;
 mod observation;
+mod sample;
 mod state;
 mod state_file;
 

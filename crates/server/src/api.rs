@@ -149,8 +149,10 @@ pub(crate) async fn stream_query(
     );
     Ok((
         [
-            (CONTENT_TYPE, "application/x-ndjson"),
-            (CACHE_CONTROL, "no-store"),
+            (CONTENT_TYPE.as_str(), "application/x-ndjson"),
+            (CACHE_CONTROL.as_str(), "no-store"),
+            // By default nginx would hold revisions and followed lines until its buffer is full.
+            ("x-accel-buffering", "no"),
         ],
         body,
     )

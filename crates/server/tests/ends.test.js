@@ -2,9 +2,8 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { describe } from "node:test";
+import { describe, test } from "node:test";
 import { repeat, setUpUi } from "./browser.js";
-import { test } from "./known-issues.js";
 
 const createEvent = (seconds, msg) => ({
   time: new Date(Date.now() + 1000 * seconds).toISOString(),
@@ -30,27 +29,27 @@ async function readSummary(ui, query, parameters) {
 describe("a server with the agents' clock", () => {
   const ui = setUpUi(createLogs(), {});
 
-  test("control of 2148: the newest lines are listed", async () => {
+  test("the newest lines are listed", async () => {
     assert.match(await readSummary(ui, "failed"), /^10 lines/);
   });
 
-  test("control of 2149: a later end finds lines that are dated days ahead", async () => {
+  test("a later end finds lines that are dated days ahead", async () => {
     assert.match(await readSummary(ui, "misdated", { until: createEvent(4 * 86_400).time }), /^10 lines/);
   });
 
-  test("known issue 2149: Whole retention lacks lines that are dated days ahead", async () => {
+  test("Whole retention has lines that are dated days ahead", async () => {
     assert.equal(ui.runCli("search", "misdated", { since: "all" }).at(-1).count.total, 10);
     assert.match(await readSummary(ui, "misdated", { since: "all" }), /^10 lines|ahead/);
   });
 
-  test("known issue 2149: the page lacks the notice of lines that are dated days ahead", async () => {
+  test("the page has the notice of lines that are dated days ahead", async () => {
     assert.match(ui.runCli("search", "misdated").at(-1).notices.join(), /ahead/);
     assert.match(await readSummary(ui, "misdated"), /ahead/);
   });
 
   for (const [title, lead] of [
-    ["control of 2150: an export has the count of the page", 0],
-    ["known issue 2150: after a line that is 50 s ahead, an export exceeds the count of the page", 50],
+    ["an export has the count of the page", 0],
+    ["after a line that is 50 s ahead, the page says that an export may have more", 50],
   ]) {
     test(title, async () => {
       const word = `lead${lead}x`;
@@ -72,7 +71,7 @@ describe("a server whose clock is 2 minutes behind", () => {
   const environment = { LD_PRELOAD: library.trim(), FAKETIME: "-120", FAKETIME_DONT_FAKE_MONOTONIC: "1" };
   const ui = setUpUi(createLogs(), {}, environment);
 
-  test("known issue 2148: the page omits the newest lines", async () => {
+  test("the page lists the newest lines", async () => {
     const headers = { Authorization: `Bearer ${ui.cluster.url.hash.split("=")[1]}` };
     const response = await fetch(`${ui.cluster.url.origin}/api/v1/search?query=failed&limit=0`, { headers });
     assert.match(await response.text(), /"total":10/);

@@ -1,8 +1,8 @@
 // The marks of rises in windows with several incidents, and where logs start.
 
 import assert from "node:assert/strict";
+import { test } from "node:test";
 import { createEvent, repeat, setUpUi } from "./browser.js";
-import { test } from "./known-issues.js";
 
 const createEvents = (message, start, end, perMinute) =>
   repeat(((end - start) * perMinute) | 0, (index) =>
@@ -30,25 +30,33 @@ async function listLabels(query, parameters) {
   return ui.page.locator(".rise-label").allTextContents();
 }
 
-test("control of 2146: a hundredfold rise is marked", async () => {
+test("a hundredfold rise is marked", async () => {
   assert.match((await listLabels("once")).join(), /100× at 2026-03-01 10:57/);
 });
 
-test("known issue 2146: an earlier small rise hides the steepest and latest one", async () => {
+test("an earlier small rise does not hide the steepest and latest one", async () => {
   assert.match((await listLabels("twice")).join(), /10:57/);
 });
 
-test("known issue 2146: a fourfold rise gets the factor of a later one", async () => {
+test("a fourfold rise and a later one each have a mark", async () => {
   const labels = await listLabels("escalation");
   assert.match(labels.join(), /10:55/);
 });
 
-test("control of 2147: the start of all matching logs is no rise", async () => {
+test("the start of all matching logs is no rise", async () => {
   assert.deepEqual(await listLabels("timeout", { nodes: "node:busy*" }), []);
 });
 
-test("known issue 2147: the start of most nodes' logs is a rise if another node has earlier matches", async () => {
+test("the start of most nodes' logs is no rise although another node has earlier matches", async () => {
   const labels = await listLabels("timeout");
   await ui.page.locator("#patterns .row[href]").waitFor();
   assert.deepEqual([labels, await ui.page.locator("#patterns mark").allTextContents()], [[], []]);
+});
+
+test("a rise in the new logs of a deployment on most nodes is marked", async () => {
+  for (const index of [1, 2, 3, 4]) {
+    const lines = createEvents("served", -10, 30, 1).map((event) => `${JSON.stringify(event)}\n`);
+    ui.cluster.appendBytes(`busy-${index}`, lines.join(""), "old-pod.log");
+  }
+  assert.match((await listLabels("timeout")).join(), /10:30:00, where some logs start/);
 });

@@ -1,8 +1,8 @@
 // The mark of a message that begins with a deployment, which also starts a new log.
 
 import assert from "node:assert/strict";
+import { test } from "node:test";
 import { createEvent, repeat, setUpUi } from "./browser.js";
-import { test } from "./known-issues.js";
 
 const ROUTINE_MESSAGES = "cache disk queue lock socket token lease quota pool".split(" ");
 const createRoutine = (service, start, end) =>
@@ -22,8 +22,8 @@ const ui = setUpUi({
 });
 
 for (const [title, service] of [
-  ["control of 2159: a new message in an old log is listed first", "kept"],
-  ["known issue 2159: a new message in a new log is neither marked nor listed", "replaced"],
+  ["a new message in an old log is listed first", "kept"],
+  ["a new message in a new log is marked and listed", "replaced"],
 ]) {
   test(title, async () => {
     await ui.openQuery(`level:error service:${service}`);

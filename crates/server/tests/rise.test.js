@@ -81,3 +81,63 @@ test("the start of each working day is no rise, and an incident on one is", () =
     );
   }
 });
+
+// Each phase is its first minute and its factor.
+for (const [name, minuteCount, step, phases] of [
+  [
+    "one that has ended",
+    60,
+    30_000,
+    [
+      [20, 5],
+      [30, 1],
+      [57, 100],
+    ],
+  ],
+  [
+    "one that lasts",
+    60,
+    30_000,
+    [
+      [20, 4],
+      [55, 100],
+    ],
+  ],
+  [
+    "one of two hours before",
+    360,
+    MINUTE,
+    [
+      [200, 5],
+      [230, 1],
+      [310, 100],
+    ],
+  ],
+  [
+    "a steeper one",
+    60,
+    30_000,
+    [
+      [20, 100],
+      [30, 1],
+      [50, 10],
+    ],
+  ],
+]) {
+  test(`a rise after ${name} has its own time and factor, and leaves that one's`, () => {
+    const getFactor = (time) => phases.findLast(([minute]) => minute * MINUTE <= time)?.[1] ?? 1;
+    const expected = phases.filter(([, factor]) => factor > 1).map(([minute]) => minute * MINUTE);
+    for (let seed = 0; seed < 20; seed++) {
+      const rises = findOnsets(seed, 0, minuteCount * MINUTE, step, {
+        getRate: (time) => 10 * getFactor(time),
+      });
+      const description = `seed ${seed}: ${JSON.stringify(rises)}`;
+      assert.equal(rises.length, expected.length, description);
+      for (const time of expected) {
+        const { ratio } = rises.find((rise) => Math.abs(rise.time - time) <= 2 * MINUTE) ?? {};
+        const factor = getFactor(time) / getFactor(time - 1);
+        assert.ok(ratio > factor / 1.5 && ratio < 1.5 * factor, description);
+      }
+    }
+  });
+}

@@ -5,11 +5,10 @@ import { execFileSync } from "node:child_process";
 import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { after, before } from "node:test";
+import { after, before, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { launchBrowser } from "./browser.js";
 import { runCommand, startCommand, stopCommand } from "./cluster.js";
-import { test } from "./known-issues.js";
 import { CLIENT_SECRET, logIn, startProvider } from "./provider.js";
 
 const SESSION_SECONDS = 5;
@@ -53,8 +52,8 @@ after(async () => {
 });
 
 for (const [title, delaySeconds] of [
-  ["control of 2151: Export saves a file within the session", 0],
-  ["known issue 2151: after the session's end, Export saves nothing and says nothing", SESSION_SECONDS + 1],
+  ["Export saves a file within the session", 0],
+  ["after the session's end, Export says that it has failed", SESSION_SECONDS + 1],
 ]) {
   test(title, async () => {
     const page = await browser.newPage({ ignoreHTTPSErrors: true });
@@ -63,9 +62,13 @@ for (const [title, delaySeconds] of [
     await logIn(page, "alice");
     const button = page.locator('#actions :text("Export")');
     await button.waitFor();
+    // A chart that is asked for after the session's end would load the page again.
+    await page.locator("#patterns .row[href]").waitFor();
+    await page.waitForLoadState("networkidle");
     await setTimeout(1000 * delaySeconds);
     await button.click();
-    await setTimeout(3000);
+    await page.locator("#export > :not([aria-busy])").waitFor();
+    if (delaySeconds > 0) await setTimeout(3000);
     assert.match(await page.locator("#export").textContent(), /Exported 1 line|The export failed/);
   });
 }

@@ -60,8 +60,9 @@ function explainNetworkError(error) {
  * @param {string} command
  * @param {Parameters} parameters Empty values are left out.
  * @param {RequestInit} options
+ * @param {boolean} [mayReload] Whether the end of the session may load the page again, which would discard the error.
  */
-export async function callApi(command, parameters, options) {
+export async function callApi(command, parameters, options, mayReload = true) {
   const search = encodeParameters(parameters);
   for (const [name, commands] of Object.entries(TRACE_OPTIONS))
     if (!commands.includes(command)) search.delete(name);
@@ -76,7 +77,7 @@ export async function callApi(command, parameters, options) {
   }
   if (response.headers.has("Insitu-Sign-In")) {
     // The server answers the page's URL with a sign-in, which returns to it. That would lose a query that is being typed.
-    if (!hasUnsentInput) location.reload();
+    if (mayReload && !hasUnsentInput) location.reload();
     throw new Error("The session has ended. The next search signs you in again.");
   }
   // Any other body comes from a proxy in front of the server.
@@ -97,9 +98,10 @@ export async function fetchJson(endpoint, signal) {
  * @param {string} command
  * @param {Parameters} parameters An empty `stall-timeout` is the coordinator's.
  * @param {AbortSignal} [signal]
+ * @param {boolean} [mayReload]
  */
-function startQuery(command, parameters, signal) {
-  return callApi(command, { "stall-timeout": STALL_TIMEOUT, ...parameters }, { signal });
+function startQuery(command, parameters, signal, mayReload) {
+  return callApi(command, { "stall-timeout": STALL_TIMEOUT, ...parameters }, { signal }, mayReload);
 }
 
 /**
@@ -108,7 +110,7 @@ function startQuery(command, parameters, signal) {
  * @param {Parameters} parameters
  */
 export async function downloadResult(command, parameters) {
-  const response = await startQuery(command, parameters);
+  const response = await startQuery(command, parameters, undefined, false);
   return { file: await waitForAnswer(response.blob()).catch(explainNetworkError), headers: response.headers };
 }
 

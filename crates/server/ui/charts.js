@@ -9,7 +9,7 @@ import { chooseStep, createHistogram, TimeGrid } from "./histogram.js";
 import { showMessages } from "./messages.js";
 import { createMetrics } from "./metrics.js";
 import { addFilter } from "./query-text.js";
-import { markRises } from "./rise-marks.js";
+import { findFleetStart, markRises } from "./rise-marks.js";
 import { RowLinks } from "./row-links.js";
 import { readUrl } from "./url.js";
 
@@ -76,6 +76,7 @@ export async function showCharts(queries, axis, includeNodes) {
     };
   /** @type {PromiseWithResolvers<TimeGrid | undefined>} */
   const firstGrid = Promise.withResolvers();
+  const fleetStart = firstGrid.promise.then((grid) => grid && findFleetStart(queries, grid));
   getElement("histogram").ariaBusy = "true";
   queries
     .showChart(
@@ -91,8 +92,10 @@ export async function showCharts(queries, axis, includeNodes) {
     .then(async (result) => {
       firstGrid.resolve(undefined);
       if (result && queries.listAddedNodes(result.summary).length > 0) includeNodes();
-      if (result)
-        await markRises(queries, new TimeGrid(axis, step, result.row ?? []), result.summary, createZoom);
+      if (result) {
+        const bars = new TimeGrid(axis, step, result.row ?? []);
+        await markRises(queries, bars, result.summary, createZoom, fleetStart);
+      }
       if (!queries.signal.aborted) getElement("histogram").ariaBusy = "false";
     })
     .catch(showError);
@@ -128,6 +131,6 @@ export async function showCharts(queries, axis, includeNodes) {
   await Promise.all([
     isSearch || showGroups(queries, links, { ...origins, changes: { by: `${ERROR_PREFIX}service` } }, axis),
     showDifferences(queries, links),
-    showMessages(queries, links, { ...axis, since: logStart }),
+    showMessages(queries, links, { ...axis, since: logStart }, await fleetStart),
   ]);
 }

@@ -10,6 +10,13 @@ import { createCoverage } from "./summary.js";
 /** @import { Parameters } from "./url.js" */
 
 const INITIAL_TAIL_BYTES = 65_536;
+/** The kinds of `Insitu-Caveats` that no other header states. @type {Record<string, string | undefined>} */
+const CAVEAT_TEXTS = {
+  deleted_logs: "some logs of this time were deleted",
+  estimate: "the figures are estimated",
+  inexact_count: "the figures are not exact",
+  access_groups: "only your access groups",
+};
 
 /**
  * @param {Blob} file
@@ -100,6 +107,7 @@ export function exportTable(command, query) {
       `Exported ${returnedCount > 0 ? `${formatQuantity(returnedCount, "result")} ` : ""}to ${name}: ${status.toUpperCase()}`,
       replaceFlags(headers.get("Insitu-Reason") ?? ""),
       missingNodes && `not covered: ${missingNodes}`,
+      ...(headers.get("Insitu-Caveats") ?? "").split(",").map((kind) => CAVEAT_TEXTS[kind]),
     ];
     const text = facts.filter(Boolean).join(" · ");
     return [createElement("div", status === "complete" ? "certain" : "coverage incomplete failure", text)];

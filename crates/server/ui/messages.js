@@ -6,9 +6,10 @@ import { addMilliseconds, formatCount, formatTime } from "./format.js";
 import { createNotice } from "./notices.js";
 import { addFilter } from "./query-text.js";
 import { findRise } from "./rise.js";
+import { isNearGapEnd } from "./summary.js";
 
 /** @import { ChartQueries } from "./chart-queries.js" */
-/** @import { Pattern, Result, TimeWindow } from "./records" */
+/** @import { Pattern, Result, Summary, TimeWindow } from "./records" */
 /** @import { RowLinks } from "./row-links.js" */
 /** @typedef {{pattern: Pattern, mark?: string, description?: string}} Message */
 
@@ -24,7 +25,7 @@ const MIN_EXPECTED_COUNT = 3;
 const NO_TRACE_PARAMETERS = { by: "", value: "", share: "", sort: "", lookback: "", group: "" };
 
 /**
- * Marks the templates that the baseline lacks. A rare one is expected to be absent by chance, so it is only `new?`.
+ * Marks the templates that the baseline lacks. A rare one is expected to be absent by chance, so it is only `rare`.
  * @param {Result | undefined} result Of `patterns` with `new-since`.
  * @param {string} newSince
  * @param {string} until
@@ -35,17 +36,12 @@ function listNewMessages(result, newSince, until) {
   return (result?.pattern ?? []).map((pattern) => {
     const rate = pattern.count / (Date.parse(until) - Date.parse(newSince));
     const description = `First seen ${formatTime(pattern.first_seen)}`;
-    if (pattern.possibly_old) {
-      return {
-        pattern,
-        mark: "new?",
-        description: `${description}, but logs that may have it are not covered`,
-      };
-    }
     // An empty baseline has no routine messages.
-    const isRare = baselineLength > 0 && rate * baselineLength < MIN_EXPECTED_COUNT;
-    return isRare
-      ? { pattern, mark: "rare", description: `${description}, but too rare to tell whether it is new` }
+    if (baselineLength > 0 && rate * baselineLength < MIN_EXPECTED_COUNT)
+      return { pattern, mark: "rare", description: `${description}, but too rare to tell whether it is new` };
+    const doubt = "but logs that may have it are not covered, or start too late";
+    return pattern.possibly_old
+      ? { pattern, mark: "new?", description: `${description}, ${doubt}` }
       : { pattern, mark: "new", description };
   });
 }
@@ -53,14 +49,16 @@ function listNewMessages(result, newSince, until) {
 /**
  * @param {Pattern} pattern
  * @param {string} since Only the whole buckets after it are compared.
+ * @param {Summary} summary That of `pattern`.
  * @returns {Message}
  */
-function markRise(pattern, since) {
+function markRise(pattern, since, summary) {
   const { start, step_seconds, counts } = pattern.histogram;
   const firstIndex = Math.max(0, Math.ceil((Date.parse(since) - Date.parse(start)) / (1000 * step_seconds)));
   const rise = findRise(counts.slice(firstIndex), 1000 * step_seconds);
   if (!rise) return { pattern };
   const time = addMilliseconds(start, 1000 * step_seconds * (firstIndex + rise.index));
+  if (isNearGapEnd(summary, time, 1000 * step_seconds)) return { pattern };
   return { pattern, mark: "rising", description: `Its rate rose at about ${formatTime(time)}` };
 }
 
@@ -70,8 +68,8 @@ function markRise(pattern, since) {
  * @param {Message} message
  */
 function getRank({ pattern: { level }, mark }) {
-  const change = { new: 0, "new?": 0, rising: 1, rare: 2 }[mark ?? ""] ?? 3;
-  return change + (["warn", "error", "fatal"].includes(level ?? "") ? 0 : 4);
+  const change = { new: 0, "new?": 1, rising: 2, rare: 3 }[mark ?? ""] ?? 4;
+  return change + (["warn", "error", "fatal"].includes(level ?? "") ? 0 : 5);
 }
 
 /**
@@ -79,8 +77,9 @@ function getRank({ pattern: { level }, mark }) {
  * @param {ChartQueries} queries
  * @param {RowLinks} links
  * @param {TimeWindow} window From the time at which the logs start.
+ * @param {string} [fleetStart] A later time at which those of most nodes start.
  */
-export async function showMessages(queries, links, { since, until }) {
+export async function showMessages(queries, links, { since, until }, fleetStart) {
   const isSearch = queries.command === "search";
   const [title, query] = isSearch
     ? ["Messages", queries.query.query]
@@ -94,7 +93,7 @@ export async function showMessages(queries, links, { since, until }) {
   /** @type {Parameters<ChartQueries["showChart"]>[2]} */
   const loadMessages = async (listener) => {
     const loadAdded = queries
-      .runQuery("patterns", { ...changes, since: baselineStart, "new-since": newSince })
+      .runQuery("patterns", { ...changes, since: baselineStart, "new-since": newSince, possible: "true" })
       .then((result) => {
         added = result;
         if (["truncated", "refused"].includes(result.summary.status)) throw new Error(result.summary.reason);
@@ -123,12 +122,12 @@ export async function showMessages(queries, links, { since, until }) {
     if (message.mark) facet.prepend(Object.assign(mark, { title: message.description }));
     return facet;
   };
-  await queries.showChart("patterns", title, loadMessages, ({ pattern: patterns = [] }, isLast) => {
+  await queries.showChart("patterns", title, loadMessages, ({ pattern: patterns = [], summary }, isLast) => {
     const newMessages = listNewMessages(added, newSince, until);
     const newTemplates = new Set(newMessages.map(({ pattern }) => pattern.template));
     const others = patterns
       .filter(({ template }) => !newTemplates.has(template))
-      .map((pattern) => markRise(pattern, since));
+      .map((pattern) => markRise(pattern, fleetStart ?? since, summary));
     const messages = [...newMessages, ...others].sort((left, right) => getRank(left) - getRank(right));
     const rows = messages.slice(0, MAX_MESSAGE_COUNT).map((message) => createRow(message, isLast));
     return [...rows, problem && createNotice(problem)];

@@ -7,6 +7,8 @@ const REPLACEMENTS = [
   [/; (lower --sample|choose another with --baseline|--possible lists them)/g, ""],
   [/remove the braces, or use `insitu traces`/g, "remove the braces, or start the query with a {step}"],
   [/`--(margin|lookback) all`/g, "“all” as the $1 in Options"],
+  [/`--since all`/g, "“Whole retention”"],
+  [/`--until`/g, "“until”"],
   [/--settle\b/g, "the settle time in Options"],
   [/--(margin|lookback|nodes|extract|key|link|no-link|certain|clock-skew)\b/g, "“$1” (in Options)"],
   [/--value\b/g, "“percentiles of”"],

@@ -41,6 +41,9 @@ const PAGE_SIZE = 100;
 const MIN_CLOCK_LEAD_MILLISECONDS = 1000;
 /** An end that is further ahead than this would not keep a result from growing. */
 const MAX_CLOCK_LEAD_MILLISECONDS = 60_000;
+/** An agent's notice of the matches that a window with a start and without an end leaves out. */
+const FAR_FUTURE_NOTICE = /dated over a day ahead/;
+const LAST_TIME = "9999-01-01T00:00:00Z";
 
 /** One query's part of the page. `signal` ends it. */
 export class ResultPage {
@@ -64,6 +67,8 @@ export class ResultPage {
   #end;
   /** The time just after the newest event, if that has left the window without an end. */
   #openEnd = "";
+  /** What the end leaves out, or why it has not passed. @type {string[]} */
+  #endNotices = [];
   /** The revision that is on the screen. @type {Result | undefined} */
   #shownResult;
   /** The nodes that the charts may lack, since the result did when they were asked for. @type {string[]} */
@@ -109,6 +114,7 @@ export class ResultPage {
       revisions: "true",
     };
     const isEndNew = this.#end === "now";
+    const startTime = performance.now();
     getElement("progress").textContent = "Searching";
     getElement("actions").replaceChildren(createButton("Cancel", () => this.#cancel()));
     try {
@@ -116,7 +122,7 @@ export class ResultPage {
         const { summary } = result;
         if (isEndNew) this.#end = summary.query.until ?? "";
         const isLast = isEndNew && summary.final && summary.status !== "refused";
-        const laterEnd = isLast ? await this.#findLaterEnd(signal) : undefined;
+        const laterEnd = isLast ? await this.#findLaterEnd(summary, startTime, signal) : undefined;
         if (laterEnd !== undefined) {
           this.#end = laterEnd;
           this.#chartedState = "";
@@ -139,23 +145,37 @@ export class ResultPage {
   }
 
   /**
-   * An end that includes the events that are dated ahead and that the query may depend on, as far as the nodes that
-   * answer at once know. `undefined` if there are none.
+   * An end that includes the events that the query may depend on and that are dated after the server's clock.
+   * `undefined` if there are none.
+   * @param {Summary} pageSummary
+   * @param {number} startTime When the page asked for its end, by `performance.now`.
    * @param {AbortSignal} signal
    */
-  async #findLaterEnd(signal) {
+  async #findLaterEnd(pageSummary, startTime, signal) {
     const filters = this.#command === "search" ? [] : listStepFilters(this.#query.query);
     const query = filters.map((filter) => `(${filter.trim() || "*"})`).join(" or ") || this.#query.query;
     const { nodes, extract } = this.#query;
-    const parameters = { query, nodes, extract, since: this.#end, limit: "1", revisions: "true" };
-    for await (const { line: [newest] = [], summary } of streamRevisions("search", parameters, signal)) {
-      const lead = newest ? Date.parse(newest.time) - Date.parse(summary.coverage.until) : 0;
-      if (lead <= MIN_CLOCK_LEAD_MILLISECONDS) break;
-      if (lead <= MAX_CLOCK_LEAD_MILLISECONDS) return addMilliseconds(newest.time, 1);
-      this.#openEnd = addMilliseconds(newest.time, 1);
-      return "";
+    const parameters = { query, nodes, extract, since: this.#end, limit: "1" };
+    const queries = new ChartQueries("search", parameters, pageSummary, signal);
+    let { line: [newest] = [], summary } = await queries.runQuery("search", {});
+    const snapshotTime = Date.parse(summary.coverage.until);
+    const serverLag = snapshotTime - Date.parse(this.#end) - (performance.now() - startTime);
+    this.#endNotices = summary.notices.filter((notice) => FAR_FUTURE_NOTICE.test(notice));
+    if (this.#endNotices.length > 0 && !pageSummary.query.since) {
+      this.#endNotices = [];
+      newest = (await queries.runQuery("search", { until: LAST_TIME })).line?.[0] ?? newest;
     }
-    return undefined;
+    if (!newest) return undefined;
+    const lead = Date.parse(newest.time) - snapshotTime;
+    if (lead <= MIN_CLOCK_LEAD_MILLISECONDS)
+      return serverLag > MIN_CLOCK_LEAD_MILLISECONDS ? summary.coverage.until : undefined;
+    const end = addMilliseconds(newest.time, 1);
+    const isOpen = lead > MAX_CLOCK_LEAD_MILLISECONDS;
+    if (isOpen) this.#openEnd = end;
+    this.#endNotices.push(
+      `An event is dated ahead, at ${formatTime(end)} UTC, so the window ${isOpen ? "has no end" : "ends then"}: the charts, More, Export and the permalink also have what is written ${isOpen ? "later" : "until then"}.`,
+    );
+    return isOpen ? "" : end;
   }
 
   #cancel() {
@@ -188,10 +208,8 @@ export class ResultPage {
     this.#shownResult = summary.status === "refused" ? undefined : result;
     this.#showCoverage(summary);
     getElement("summary").replaceChildren(...createSummary(summary, this.#getNoun(), getOrder(this.#order)));
-    if (this.#openEnd) {
-      const text = `An event is dated ahead, at ${formatTime(this.#openEnd)} UTC, so the window has no end: the charts, More, Export and the permalink also have what is written later.`;
-      getElement("summary").append(createNotice(text));
-    }
+    const endNotices = this.#endNotices.filter((notice) => !summary.notices.includes(notice));
+    getElement("summary").append(...endNotices.map(createNotice));
     if (summary.final) getElement("progress").replaceChildren();
     await this.#view.showRevision(result);
     this.#signal.throwIfAborted();

@@ -4,7 +4,7 @@ import { createButton, getElement } from "./dom.js";
 import { formatNumber, formatTime } from "./format.js";
 import { chooseStep, TimeGrid } from "./histogram.js";
 import { findRises } from "./rise.js";
-import { listLogStarts } from "./summary.js";
+import { findMedianLogStart, isNearGapEnd, listLogStarts, listNodes } from "./summary.js";
 
 /** @import { ChartQueries } from "./chart-queries.js" */
 /** @import { Summary } from "./records" */
@@ -39,16 +39,42 @@ async function loadFineGrid(queries, bars) {
 }
 
 /**
+ * The time before which most nodes have no events at all, if `grid` has matches of the others there. A deployment also
+ * starts logs on most nodes, but those have older ones.
+ * @param {ChartQueries} queries
+ * @param {TimeGrid} grid
+ */
+export async function findFleetStart(queries, grid) {
+  const until = findMedianLogStart(queries.summary);
+  const firstEnd = grid.getTime(grid.findFirstLoggedIndex(queries.summary) + 1);
+  if (!until || Date.parse(until) < Date.parse(firstEnd)) return undefined;
+  const nodeCount = listNodes(queries.summary, "complete", "partial").length;
+  const changes = { query: "*", until, by: "node", top: "all", timeout: TIMEOUT };
+  const result = await queries.runQuery("stats", changes).catch(() => undefined);
+  const isUsable = result && !["truncated", "refused"].includes(result.summary.status);
+  return isUsable && 2 * (result.row?.length ?? 0) < nodeCount ? until : undefined;
+}
+
+/**
  * The steepest rise and the latest one. The end of a gap in the coverage is no rise.
  * @param {TimeGrid} grid
  * @param {Summary[]} summaries
+ * @param {string | undefined} fleetStart The rates before and after it are not compared.
  */
-function chooseRises(grid, summaries) {
+function chooseRises(grid, summaries, fleetStart) {
   // The first bucket with logs is usually cut.
   const firstIndex = Math.max(...summaries.map((summary) => grid.findFirstLoggedIndex(summary))) + 1;
-  const counts = grid.rows.slice(firstIndex).map((row) => row?.count ?? 0);
-  const rises = findRises(counts, grid.step)
-    .map(({ index, end, ratio }) => ({ index: firstIndex + index, end: firstIndex + end, ratio }))
+  const splitIndex = Math.max(firstIndex - 1, fleetStart ? Math.floor(grid.getPosition(fleetStart)) : 0);
+  const findPartRises = (/** @type {number} */ start, /** @type {number} */ partEnd) =>
+    findRises(
+      grid.rows.slice(start, partEnd).map((row) => row?.count ?? 0),
+      grid.step,
+    ).map(({ index, end, ratio }) => ({ index: start + index, end: start + end, ratio }));
+  const rises = [...findPartRises(firstIndex, splitIndex), ...findPartRises(splitIndex + 1, grid.bucketCount)]
+    .sort((left, right) => right.ratio - left.ratio || left.index - right.index)
+    .filter(
+      ({ index }) => !summaries.some((summary) => isNearGapEnd(summary, grid.getTime(index), grid.step)),
+    )
     .filter(
       ({ index }) => !grid.isPartial(index - 1) || grid.isPartial(Math.min(index + 1, grid.bucketCount - 1)),
     );
@@ -80,13 +106,14 @@ function describeRise({ index, ratio }, grid, summaries) {
  * @param {TimeGrid} bars
  * @param {Summary} summary That of the bars.
  * @param {(grid: TimeGrid) => Zoom} createZoom
+ * @param {Promise<string | undefined>} loadingFleetStart From `findFleetStart`.
  */
-export async function markRises(queries, bars, summary, createZoom) {
-  const grid = await loadFineGrid(queries, bars);
+export async function markRises(queries, bars, summary, createZoom, loadingFleetStart) {
+  const [grid, fleetStart] = await Promise.all([loadFineGrid(queries, bars), loadingFleetStart]);
   if (queries.signal.aborted) return;
   const summaries = [summary, queries.summary];
   const histogram = getElement("histogram");
-  for (const rise of chooseRises(grid, summaries)) {
+  for (const rise of chooseRises(grid, summaries, fleetStart)) {
     const position = bars.getPosition(grid.getTime(rise.index));
     const bucket = /** @type {HTMLElement} */ (histogram.querySelectorAll(".bucket")[Math.floor(position)]);
     bucket.classList.add("rise");

@@ -152,26 +152,42 @@ class Series {
     return score;
   }
 
-  /** The ranges that exceed their baselines beyond chance. The short ones, which locate an onset best, come first. */
-  listCandidates() {
+  /**
+   * The evidence of `range`, or 0 if chance or a daily cycle explains it.
+   * @param {Range} range
+   */
+  testRange(range) {
+    if (this.getMean(range.index, range.end) <= this.getMinRate(range)) return 0;
+    const score = this.scoreRange(range);
+    return score > Math.log(this.counts.length / MAX_PROBABILITY) ? score : 0;
+  }
+
+  /**
+   * The ranges that exceed their baselines beyond chance. The short ones, which locate an onset best, come first.
+   * @param {number} start If it is not 0, only the ranges whose baselines it shortens are listed.
+   */
+  listCandidates(start) {
     const bucketCount = this.counts.length;
-    const minScore = Math.log(bucketCount / MAX_PROBABILITY);
     const minBaselineLength = Math.max(
       MIN_BASELINE_BUCKET_COUNT,
       Math.round(MIN_BASELINE_MILLISECONDS / this.step),
     );
     const candidates = [];
-    for (let index = MIN_BUCKET_COUNT; index + MIN_BUCKET_COUNT <= bucketCount; index++) {
+    const lastIndex = Math.min(bucketCount - MIN_BUCKET_COUNT, start ? start + minBaselineLength : Infinity);
+    for (let index = start + MIN_BUCKET_COUNT; index <= lastIndex; index++) {
       for (
         let length = MIN_BUCKET_COUNT, end = 0;
         end < bucketCount;
         length = Math.ceil(length * LENGTH_FACTOR)
       ) {
         end = Math.min(bucketCount, index + length);
-        const range = { index, end, baselineStart: Math.max(0, index - Math.max(minBaselineLength, length)) };
-        if (this.getMean(index, end) <= this.getMinRate(range)) continue;
-        const score = this.scoreRange(range);
-        if (score > minScore) candidates.push({ ...range, score });
+        const range = {
+          index,
+          end,
+          baselineStart: Math.max(start, index - Math.max(minBaselineLength, length)),
+        };
+        const score = this.testRange(range);
+        if (score > 0) candidates.push({ ...range, score });
       }
     }
     const getScale = (/** @type {Range} */ { index, end }) =>
@@ -213,9 +229,10 @@ class Series {
    * Moves both ends of `range` to where a change between its baseline's rate and `rate` is most likely.
    * @param {Range} range
    * @param {number} rate
+   * @param {number} limitIndex Where the next rise begins.
    * @returns {Rise}
    */
-  fitRise(range, rate) {
+  fitRise(range, rate, limitIndex = this.counts.length) {
     const getBaseline = (/** @type {number} */ index) => {
       const start = Math.max(0, index - (range.index - range.baselineStart));
       return this.getMean(this.sumCounts(start, index) < MIN_BASELINE_EVENT_COUNT ? 0 : start, index);
@@ -236,8 +253,8 @@ class Series {
       }
       return bestIndex;
     };
-    const index = findLimit(range.end - 1, range.baselineStart, -1);
-    const end = findLimit(index, this.counts.length, 1) + 1;
+    const index = findLimit(Math.min(range.end, limitIndex) - 1, range.baselineStart, -1);
+    const end = findLimit(index, limitIndex, 1) + 1;
     // The later part of a lasting rise is in another phase of the daily cycle than the baseline.
     const ratioEnd = Math.min(
       end,
@@ -254,21 +271,38 @@ class Series {
  */
 export function findRises(counts, step) {
   const series = new Series(counts, step);
-  /** @type {Rise[]} */
-  const rises = [];
-  /** Those of the rises, and those that recur. @type {number[]} */
+  /** The rises, and those that recur. @type {{index: number, end: number, range: Range, rate?: number}[]} */
   const onsets = [];
-  for (const range of series.listCandidates()) {
-    if (onsets.some((index) => range.baselineStart <= index && index < range.end)) continue;
+  const candidates = series.listCandidates(0);
+  for (const range of candidates) {
+    const earlier = onsets.filter(({ index }) => range.baselineStart <= index && index < range.end);
+    if (earlier.length > 0) {
+      // A further rise must exceed the rate since the last one.
+      range.baselineStart = Math.max(...earlier.map(({ index }) => index));
+      if (range.baselineStart + MIN_BUCKET_COUNT > range.index || series.testRange(range) === 0) continue;
+    }
     const rate = series.getCappedMean(range);
     if (rate <= series.getMinRate(range)) continue;
     if (series.isRecurring(range, rate)) {
-      onsets.push(range.index);
+      onsets.push({ ...range, range });
       continue;
     }
-    const rise = series.fitRise(range, rate);
-    if (rise.ratio >= MIN_RATE_RATIO && !onsets.includes(rise.index)) rises.push(rise);
-    onsets.push(rise.index);
+    const { index, end } = series.fitRise(range, rate);
+    if (onsets.some((onset) => onset.index === index)) continue;
+    onsets.push({ index, end, range, rate });
+    // This rise may have hidden a smaller one, as a part of its baseline.
+    candidates.push(...series.listCandidates(end));
+  }
+  onsets.sort((left, right) => left.index - right.index);
+  /** @type {Rise[]} */
+  const rises = [];
+  for (const [position, { index, range, rate }] of onsets.entries()) {
+    if (rate === undefined) continue;
+    const previousEnd = rises.at(-1)?.end ?? 0;
+    if (previousEnd + MIN_BUCKET_COUNT <= Math.min(index, range.index))
+      range.baselineStart = Math.max(range.baselineStart, previousEnd);
+    const rise = series.fitRise(range, rate, onsets[position + 1]?.index);
+    if (rise.ratio >= MIN_RATE_RATIO) rises.push(rise);
   }
   return rises.sort((left, right) => right.ratio - left.ratio || left.index - right.index);
 }

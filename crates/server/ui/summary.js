@@ -8,6 +8,7 @@ import { createNotice, replaceFlags } from "./notices.js";
 
 const NAMED_NODE_COUNT = 5;
 const NAMED_SERVICE_COUNT = 3;
+const UNREAD_REASONS = ["pending", "deadline", "budget", "unreadable", "damaged"];
 const LOSS_KINDS = ["failed_nodes", "truncated", "deleted_logs"];
 
 /**
@@ -149,6 +150,20 @@ export function listNodes({ coverage }, ...statuses) {
 export function listLogStarts({ coverage }) {
   const gaps = coverage.nodes.flatMap((node) => node.gaps);
   return gaps.flatMap(({ reason, to }) => (reason === "before_oldest_log" ? to : [])).sort();
+}
+
+/**
+ * Whether the searched part of some log begins within `tolerance` milliseconds of `time`, after a part that was not read.
+ * @param {Summary} summary
+ * @param {string} time
+ * @param {number} tolerance
+ */
+export function isNearGapEnd({ coverage }, time, tolerance) {
+  const gaps = coverage.nodes.flatMap((node) => node.gaps);
+  return gaps.some(
+    ({ reason, to }) =>
+      UNREAD_REASONS.includes(reason) && Math.abs(Date.parse(to) - Date.parse(time)) <= tolerance,
+  );
 }
 
 /**

@@ -259,7 +259,7 @@ fn two_replicas_page_once_and_a_paused_node_resolves_nothing() {
         .split_once("/?")
         .unwrap();
     let (_, traces) = first.fetch_path(&format!("/api/v1/traces?{link}"));
-    assert_eq!(traces.filter(|record| record["type"] == "trace").count(), 5);
+    assert_eq!(traces.filter(|record| record["type"] == "trace").count(), 3);
 
     // These lines are ten minutes late.
     for trace in [5, 6] {

@@ -93,7 +93,7 @@ pub(super) fn split_values(mut key: &[u8]) -> impl Iterator<Item = Option<&[u8]>
 }
 
 /// Ends a group with an escaped byte if another group has the text of that escape.
-pub(super) const BYTES_MARK: &str = " (not UTF-8)";
+pub const BYTES_MARK: &str = " (not UTF-8)";
 
 pub(crate) fn escape_invalid_bytes(value: &[u8]) -> String {
     (value.utf8_chunks()).fold(String::new(), |text, chunk| {

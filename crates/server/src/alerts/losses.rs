@@ -1,6 +1,7 @@
 //! What a result lacks of each node, and whether that is more than an alert lacked when it was confirmed.
 
 use insitu_model::coverage::{Coverage, GapReason, NodeCoverage, NodeStatus};
+use insitu_query::Micros;
 use insitu_query::time::Window;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,7 +12,7 @@ pub(crate) enum Loss {
     Node,
     /// Without its time, which moves with the query's window.
     Gap(GapReason, Option<String>),
-    /// The time and the path of a hole or of other deleted content.
+    /// The time and the path of a hole, of other deleted content, or of the logs of a removed node.
     Deletion(Window, Option<String>),
 }
 
@@ -32,17 +33,28 @@ pub(crate) type Losses = BTreeMap<String, Vec<Loss>>;
 
 pub(super) fn list_losses(coverage: &Coverage) -> Losses {
     let list_node_losses = |node: &NodeCoverage| {
-        if node.status == NodeStatus::Missing {
+        if node.status == NodeStatus::Missing && !node.is_retired() {
             return vec![Loss::Node];
         }
         let gaps = node.gaps.iter().filter(|gap| gap.is_loss());
         let gaps = gaps.map(|gap| match gap.reason {
-            GapReason::Deleted => Loss::Deletion(gap.window, gap.path.clone()),
+            GapReason::Deleted | GapReason::Retired => Loss::Deletion(gap.window, gap.path.clone()),
             reason => Loss::Gap(reason, gap.path.clone()),
         });
         let contents = node.deleted.iter().filter(|content| content.may_match);
-        gaps.chain(contents.map(|content| Loss::Deletion(content.window, content.path.clone())))
-            .collect()
+        // The gap of a terminated node also has the time that its shutdown may take, in which it gets no new requests.
+        let end = (node.last_seen).filter(|_| node.status == NodeStatus::Terminated);
+        let deletions = contents.map(|content| {
+            let until = content.window.until.min(end.unwrap_or(Micros::MAX));
+            Loss::Deletion(
+                Window {
+                    until,
+                    ..content.window
+                },
+                content.path.clone(),
+            )
+        });
+        gaps.chain(deletions).collect()
     };
     (coverage.nodes.iter())
         .map(|node| (node.node.clone(), list_node_losses(node)))
@@ -74,6 +86,11 @@ impl Evidence {
         }
     }
 
+    pub fn retain_nodes(&mut self, nodes: &[&String]) {
+        self.known_losses.retain(|node, _| nodes.contains(&node));
+        self.nodes = Some(nodes.iter().copied().cloned().collect());
+    }
+
     /// Keeps `node` as `previous` has it, since it was lost while it decided matches of the alert.
     pub fn keep_lost_node(&mut self, node: &str, previous: &Evidence) {
         if let Some(nodes) = &mut self.nodes {
@@ -83,11 +100,14 @@ impl Evidence {
         (self.known_losses).insert(node.to_owned(), losses.unwrap_or_default());
     }
 
-    /// Those of its nodes that have a further loss. `window` is that of the count, since only a deletion in it has
-    /// removed a match, while a failed node may still be logging them.
+    /// Those of its nodes that have a further loss. `window` is from the first event that the present count can use
+    /// to the end of the earlier count. Only a deletion in it has removed a match that would still count, while a failed
+    /// node may still be logging them.
     pub fn list_lost_nodes<'a>(&self, losses: &'a Losses, window: Window) -> Vec<&'a String> {
+        let is_outside =
+            |deleted: &Window| deleted.since.max(window.since) >= deleted.until.min(window.until);
         let is_new = |node: &str, loss: &Loss| {
-            !matches!(loss, Loss::Deletion(deleted, _) if deleted.since >= window.until)
+            !matches!(loss, Loss::Deletion(deleted, _) if is_outside(deleted))
                 && !is_known(&self.known_losses, node, loss)
         };
         let is_lost = |(node, losses): &(&String, &Vec<Loss>)| {

@@ -1,22 +1,25 @@
 //! The requests of one evaluation: the bounds of the counts and, while the alert fires, the nodes that decide its matches.
 
-use super::losses::{Loss, Losses, is_known, list_losses};
+use super::losses::{Evidence, Loss, Losses, is_known, list_losses};
+use super::sample::{MatchSample, NodeShares, has_step};
 use insitu_client::saved_queries::{Condition, SavedQuery};
 use insitu_client::{Client, add_default_links};
 use insitu_model::aggregate::{AggregateSpec, GroupBy, Row};
-use insitu_model::coverage::GapReason;
 use insitu_model::coverage::caveats::Caveat;
-use insitu_model::record::{Certainty, Line, Record, Status, Summary, Trace};
+use insitu_model::coverage::{Coverage, GapReason, NodeStatus};
+use insitu_model::record::{Record, Status, Summary};
 use insitu_model::request::{Operation, Options, Request};
 use insitu_protocol::statement::Statement;
-use insitu_protocol::timelines::is_unpaired;
-use insitu_query::ids::is_unpaired_request;
-use insitu_query::time::{Window, to_timestamp};
+use insitu_query::Micros;
+use insitu_query::time::{Window, format_utc, to_timestamp};
+use insitu_trust::strip_reused_name;
 use jiff::ZonedDateTime;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The timelines of this many of the newest matches show which nodes decide a pattern without an event of a step.
 const SAMPLED_TRACE_COUNT: u64 = 200;
+/// A lost pair is taken to split a trace into at most this many matches.
+const MAX_PART_COUNT: u64 = 3;
 
 /// The values of the fields of `by`.
 pub(crate) type Group = Vec<Option<String>>;
@@ -25,11 +28,13 @@ type Counts = BTreeMap<Group, u64>;
 
 #[derive(Clone, Default)]
 pub(crate) struct Observation {
-    pub since: insitu_query::Micros,
-    pub until: insitu_query::Micros,
+    pub since: Micros,
+    pub until: Micros,
+    /// How long before its time a match is taken to have begun.
+    pub reach: Micros,
     pub group_names: Vec<String>,
     pub access_groups: Option<Vec<String>>,
-    /// Without the matches that a loss may have created.
+    /// Without the matches that a loss may have created, as far as the remaining logs show those.
     pub min_counts: Counts,
     /// Like `min_counts`, for all groups.
     pub total: u64,
@@ -44,21 +49,18 @@ pub(crate) struct Observation {
     pub searched_node_count: usize,
     pub failed_node_count: usize,
     pub losses: Losses,
+    /// When the last of the deleted logs ends.
+    pub deletion_end: Option<Micros>,
     /// The loss of a node can move a match to another group.
-    pub is_grouped_by_first_error: bool,
+    pub has_movable_groups: bool,
+    /// `None` if the timelines could not be read.
+    pub node_shares: Option<NodeShares>,
+    /// How many of `min_counts` are parts of other matches, if a lost node had pairs.
+    pub max_split_count: u64,
+    /// From [`list_present_nodes`].
+    pub present_nodes: Option<BTreeSet<String>>,
     /// The nodes that may decide each group's matches, or under the empty group those of any. `None` if that is unknown.
     pub matching_nodes: Option<BTreeMap<Group, BTreeSet<String>>>,
-}
-
-/// What the timelines of the newest matches show.
-#[derive(Default)]
-struct MatchSample {
-    /// Those with an event that decides a match.
-    nodes: BTreeSet<String>,
-    /// The services of each `possible` match that may be a part of a trace whose pair of IDs is lost.
-    unpaired_services: Vec<BTreeSet<String>>,
-    /// For each other match, the services with a line that has both its trace ID and a request ID.
-    pairing_services: Vec<BTreeSet<String>>,
 }
 
 /// The error says why the query has no result.
@@ -69,56 +71,66 @@ pub(super) async fn observe_query(
 ) -> Result<Observation, String> {
     let (request, statement) = build_request(client, query)?;
     let (counts, summary) = count_matches(client, &request).await?;
+    let total = summary.count.total;
+    let group_names = request.operation.get_group_names();
+    let reach = statement.get_pattern().map_or(0, |pattern| {
+        let durations = pattern.root.list_duration_bounds().into_iter();
+        durations.fold(request.options.lookback, Micros::max)
+    });
     let mut observation = Observation {
         since: request.window.since,
         until: (summary.coverage.get_end()).unwrap_or_else(insitu_query::time::get_current_time),
-        group_names: request.operation.get_group_names(),
+        reach,
+        has_movable_groups: query.is_pattern && !group_names.is_empty(),
+        present_nodes: list_present_nodes(&summary.coverage),
+        group_names,
         min_counts: counts.clone(),
-        total: summary.count.total,
+        total,
         max_counts: counts,
-        is_grouped_by_first_error: statement.facts.needs_errors,
+        node_shares: Some(NodeShares::new()),
         ..Observation::default()
     };
     observation.add_caveats(&summary);
-    let has_high_count = (observation.max_counts.values())
-        .any(|count| condition.is_met(*count) != condition.is_met(0));
-    let may_fire = has_high_count && matches!(condition, Condition::Above(_));
-    let bounds = summary.get_count_bounds();
-    let may_have_false_matches =
-        bounds.min < summary.count.total && summary.list_caveats().iter().any(Caveat::is_loss);
-    let is_refutable = has_negation(&statement) || statement.outlines.tests_spans;
+    let is_high = |count: u64| condition.is_met(count) != condition.is_met(0);
+    let may_fire = matches!(condition, Condition::Above(_))
+        && (observation.max_counts.values()).any(|count| is_high(*count));
     let mut sample = Some(MatchSample::default());
-    if query.is_pattern && (may_fire || has_high_count && may_have_false_matches && !is_refutable) {
+    if query.is_pattern && is_high(total.saturating_mul(MAX_PART_COUNT)) {
         sample = sample_matches(client, &request, &statement, &observation).await;
+        observation.node_shares = (sample.as_ref())
+            .map(|sample| sample.estimate_shares(total, observation.has_movable_groups));
     }
-    let max_duplicate_count = (sample.as_ref()).map_or(u64::MAX, |sample| {
-        sample.compute_max_duplicate_count(summary.count.total)
-    });
-    if may_have_false_matches && (is_refutable || max_duplicate_count > 0) {
-        let mut certain_counts = Counts::from([(Group::new(), bounds.min)]);
-        if !observation.group_names.is_empty() {
-            let mut certain_request = request.clone();
-            certain_request.options.only_certain = true;
-            let (counts, summary) = count_matches(client, &certain_request).await?;
-            certain_counts = counts;
-            observation.add_caveats(&summary);
+    if summary.get_count_bounds().min < total {
+        let has_unlisted_loss = (sample.as_ref())
+            .is_some_and(|sample| observation.add_unlisted_loss(&request, &summary, sample));
+        if has_unlisted_loss || summary.list_caveats().iter().any(Caveat::is_loss) {
+            let sample = sample.as_ref();
+            (observation.remove_doubtful_matches(client, &request, &statement, &summary, sample))
+                .await?;
+            (observation.restore_later_matches(client, &request, &statement, total)).await?;
         }
-        for (group, count) in &mut observation.min_counts {
-            let certain_count = certain_counts.get(group).copied().unwrap_or(0);
-            *count = match is_refutable {
-                true => certain_count,
-                // Each unpaired match is a request of its own, but may be one of the certain matches.
-                false => (certain_count.max(count.saturating_sub(certain_count)))
-                    .max(count.saturating_sub(max_duplicate_count)),
-            };
+        if observation.min_counts != observation.max_counts {
+            observation.total = observation.min_counts.values().sum();
         }
-        observation.total = observation.min_counts.values().sum();
     }
     if let Some(sample) = sample.filter(|_| may_fire) {
         observation.matching_nodes =
             find_matching_nodes(client, &request, &statement, &observation, sample).await;
     }
     Ok(observation)
+}
+
+/// The values of the field `node` of the machines that have not been removed. `None` if the list may lack some.
+fn list_present_nodes(coverage: &Coverage) -> Option<BTreeSet<String>> {
+    let mut gaps = coverage.nodes.iter().flat_map(|node| &node.gaps);
+    if coverage.count_searched_nodes() == 0 || gaps.any(|gap| gap.reason == GapReason::Inventory) {
+        return None;
+    }
+    let nodes = (coverage.nodes.iter())
+        .filter(|node| node.status != NodeStatus::Terminated && !node.is_retired());
+    Some(BTreeSet::from_iter(
+        nodes.map(|node| strip_reused_name(&node.node).to_owned()),
+    ))
 }
 
 fn has_negation(statement: &Statement) -> bool {
@@ -181,8 +193,154 @@ async fn count_matches(client: &Client, request: &Request) -> Result<(Counts, Su
 }
 
 impl Observation {
+    pub fn get_min_count(&self, group: &Group) -> u64 {
+        self.min_counts.get(group).copied().unwrap_or(0)
+    }
+
+    pub fn get_max_count(&self, group: &Group) -> u64 {
+        self.max_counts.get(group).copied().unwrap_or(0)
+    }
+
+    /// The nodes of `evidence` that have lost logs since its count, whose window ended at `until`.
+    pub(super) fn list_lost_nodes(&self, evidence: &Evidence, until: Micros) -> Vec<&String> {
+        let since = self.since.saturating_sub(self.reach);
+        evidence.list_lost_nodes(&self.losses, Window { since, until })
+    }
+
+    /// Whether `group` is that of a machine that has been terminated or retired.
+    pub fn is_of_removed_node(&self, group: &Group) -> bool {
+        let mut values = self.group_names.iter().zip(group);
+        let node = values.find_map(|(name, value)| value.as_ref().filter(|_| name == "node"));
+        (node.zip(self.present_nodes.as_ref())).is_some_and(|(node, nodes)| !nodes.contains(node))
+    }
+
+    /// A rebuilt node whose list of files no peer has leaves no gap, but only `possible` absences until its logs start
+    /// again. Takes that time for a deletion if `sample` has such absences, and returns whether it has.
+    fn add_unlisted_loss(
+        &mut self,
+        request: &Request,
+        summary: &Summary,
+        sample: &MatchSample,
+    ) -> bool {
+        let gaps = summary.coverage.nodes.iter().flat_map(|node| &node.gaps);
+        let starts = gaps.filter(|gap| gap.reason == GapReason::BeforeOldestLog);
+        let Some(last_start) = starts.map(|gap| gap.window.until).max() else {
+            return false;
+        };
+        let margin = request.options.margin.max(self.reach);
+        let listed_end = summary
+            .coverage
+            .get_uncovered_windows()
+            .last()
+            .map(|it| it.until);
+        let is_unlisted = |time: &Micros| {
+            *time < last_start.saturating_add(self.reach)
+                && listed_end.is_none_or(|end| end.saturating_add(margin) < *time)
+        };
+        if !sample.deleted_absence_times.iter().any(is_unlisted) {
+            return false;
+        }
+        self.deletion_end = self.deletion_end.max(Some(last_start));
+        let time = format_utc(last_start);
+        (self.causes).push(format!("a node has no record of its logs before {time}"));
+        true
+    }
+
+    /// Lowers `min_counts` by the `possible` matches of `summary` that a loss at any time may have created.
+    async fn remove_doubtful_matches(
+        &mut self,
+        client: &Client,
+        request: &Request,
+        statement: &Statement,
+        summary: &Summary,
+        sample: Option<&MatchSample>,
+    ) -> Result<(), String> {
+        let total = summary.count.total;
+        let is_refutable =
+            has_negation(statement) || has_step(statement, |step| step.span_duration.is_some());
+        let [duplicate_count, max_duplicate_count] =
+            sample.map_or([u64::MAX; 2], |it| it.compute_max_duplicate_counts(total));
+        self.max_split_count = max_duplicate_count - duplicate_count;
+        let doubtful_count = match sample {
+            _ if is_refutable => u64::MAX,
+            Some(sample) => sample.estimate_doubtful_calls(total),
+            None if statement.outlines.tests_spans => u64::MAX,
+            None => 0,
+        };
+        if doubtful_count == 0 && duplicate_count == 0 {
+            return Ok(());
+        }
+        let mut certain_counts = Counts::from([(Group::new(), summary.get_count_bounds().min)]);
+        if !self.group_names.is_empty() {
+            let mut certain_request = request.clone();
+            certain_request.options.only_certain = true;
+            let (counts, summary) = count_matches(client, &certain_request).await?;
+            certain_counts = counts;
+            self.add_caveats(&summary);
+        }
+        for (group, count) in &mut self.min_counts {
+            let certain_count = certain_counts.get(group).copied().unwrap_or(0);
+            // Each unpaired match is a request of its own, but may be one of the certain matches.
+            let request_count = count.saturating_sub(match statement.outlines.tests_spans {
+                true => duplicate_count,
+                false => duplicate_count.min(certain_count),
+            });
+            *count = certain_count.max(request_count.saturating_sub(doubtful_count));
+        }
+        Ok(())
+    }
+
+    /// If all losses are deletions, raises `min_counts` to the matches that began after the last of them.
+    async fn restore_later_matches(
+        &mut self,
+        client: &Client,
+        request: &Request,
+        statement: &Statement,
+        total: u64,
+    ) -> Result<(), String> {
+        let is_needed = self.min_counts != self.max_counts;
+        let Some(end) = self.find_end_of_losses().filter(|_| is_needed) else {
+            return Ok(());
+        };
+        let (options, mut reach) = (&request.options, self.reach);
+        let short_margin = reach.saturating_add(options.settle);
+        let is_in_window = |reach: Micros| end.saturating_add(reach) < self.until;
+        if has_negation(statement) && short_margin < options.margin && is_in_window(reach) {
+            // Further matches with a short margin show that negated events can precede a match by more than `reach`.
+            let mut short_request = request.clone();
+            short_request.options.margin = short_margin;
+            if count_matches(client, &short_request).await?.1.count.total > total {
+                reach = options.margin;
+            }
+        }
+        if !is_in_window(reach) {
+            return Ok(());
+        }
+        let mut later_counts = self.max_counts.clone();
+        if end.saturating_add(reach) > self.since {
+            let mut later_request = request.clone();
+            later_request.window.since = end + reach;
+            let (counts, summary) = count_matches(client, &later_request).await?;
+            later_counts = counts;
+            self.add_caveats(&summary);
+        }
+        if self.find_end_of_losses() == Some(end) {
+            for (group, count) in &mut self.min_counts {
+                let later_count = later_counts.get(group).copied().unwrap_or(0);
+                *count = later_count.min(self.max_counts[group]).max(*count);
+            }
+        }
+        Ok(())
+    }
+
+    /// `None` unless there are losses, and all are deletions.
+    fn find_end_of_losses(&self) -> Option<Micros> {
+        let mut losses = self.losses.values().flatten();
+        let has_only_deletions = losses.all(|loss| matches!(loss, Loss::Deletion(..)));
+        (self.deletion_end).filter(|_| has_only_deletions && self.truncation.is_none())
+    }
+
     fn add_caveats(&mut self, summary: &Summary) {
-        self.may_lack_matches |= summary.get_count_bounds().max.is_none();
         self.is_inexact |= !summary.count.exact;
         self.searched_node_count = summary.coverage.count_searched_nodes();
         for caveat in summary.list_caveats() {
@@ -212,6 +370,18 @@ impl Observation {
             let new_losses = Vec::from_iter(new_losses);
             self.losses.entry(node).or_default().extend(new_losses);
         }
+        let deletions = self
+            .losses
+            .values()
+            .flatten()
+            .filter_map(|loss| match loss {
+                Loss::Deletion(window, _) => Some(*window),
+                Loss::Node | Loss::Gap(..) => None,
+            });
+        let ends = (deletions.chain(summary.coverage.expired_window)).map(|window| window.until);
+        self.deletion_end = self.deletion_end.max(ends.max());
+        let start = self.since.saturating_sub(self.reach);
+        self.may_lack_matches |= self.is_inexact || self.deletion_end > Some(start);
     }
 
     /// The nodes that have lost logs between the count and `summary`. They may have had any of the matches.
@@ -242,62 +412,14 @@ async fn sample_matches(
     let mut sample = MatchSample::default();
     let add_trace = |record: Record| {
         if let Some(trace) = record.as_trace() {
-            sample.add_trace(trace, statement);
+            sample.add_trace(trace, statement, observation.has_movable_groups);
         }
     };
     let summary = run_request(client, &request, add_trace).await.ok()?;
     let has_traces = summary.returned > 0 || summary.status != Status::Truncated;
-    let lost_nodes = observation.list_later_losses(&summary);
-    sample.nodes.extend(lost_nodes);
+    sample.lost_nodes = observation.list_later_losses(&summary);
+    sample.nodes.extend(sample.lost_nodes.clone());
     has_traces.then_some(sample)
-}
-
-impl MatchSample {
-    /// How many of the `total` matches may be a second part of another one. A service that logs the pair of a trace's
-    /// request itself would have done so for a further request of that trace.
-    fn compute_max_duplicate_count(&self, total: u64) -> u64 {
-        let may_have_duplicate = |pairing: &&BTreeSet<String>| {
-            (self.unpaired_services.iter()).any(|unpaired| unpaired.is_disjoint(pairing))
-        };
-        let (unpaired_count, paired_count) =
-            (self.unpaired_services.len(), self.pairing_services.len());
-        let candidate_count = self
-            .pairing_services
-            .iter()
-            .filter(may_have_duplicate)
-            .count();
-        if unpaired_count == 0 || paired_count > 0 && candidate_count == 0 {
-            return 0;
-        }
-        let unsampled_count = total.saturating_sub((unpaired_count + paired_count) as u64);
-        unpaired_count.min(candidate_count) as u64 + unsampled_count
-    }
-
-    fn add_trace(&mut self, trace: &Trace, statement: &Statement) {
-        let events = || trace.events.iter();
-        let get_service = |line: &Line| line.content.get_service().to_owned();
-        if trace.certainty == Certainty::Possible && events().any(is_unpaired) {
-            (self.unpaired_services).push(events().map(get_service).collect());
-        } else {
-            let has_pair = |line: &&Line| {
-                line.ids.as_deref().is_some_and(|ids| {
-                    ids.trace.is_some()
-                        && (ids.others.iter()).any(|(id, _)| is_unpaired_request(id.rank))
-                })
-            };
-            (self.pairing_services).push(events().filter(has_pair).map(get_service).collect());
-        }
-        let has_linked_step = events().any(|it| it.steps != 0 && it.get_trace_name().is_none());
-        let is_pair = |line: &Line| {
-            let count_ids = |ids: &insitu_model::record::LineIds| {
-                ids.others.len() + usize::from(ids.trace.is_some())
-            };
-            line.ids.as_deref().is_some_and(|ids| count_ids(ids) > 1)
-        };
-        let deciding_events = events()
-            .filter(|line| statement.needs_all_events() || (has_linked_step && is_pair(line)));
-        (self.nodes).extend(deciding_events.map(|line| line.key.node.to_string()));
-    }
 }
 
 /// For a pattern, these are the nodes of `sample`, and those that have an event of any step that is not negated.
@@ -335,6 +457,7 @@ async fn find_matching_nodes(
         options: Options {
             limit: Options::default().limit,
             only_certain: false,
+            group_filters: Vec::new(),
             ..request.options.clone()
         },
     };

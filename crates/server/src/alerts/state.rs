@@ -1,5 +1,6 @@
 //! Decides from each observation which of a rule's alerts fire. No I/O.
 
+use super::baselines::{AddedMatches, Baselines};
 use super::losses::Evidence;
 use super::observation::{Group, Observation};
 use insitu_client::saved_queries::{AlertRule, Condition, Parameter};
@@ -33,6 +34,7 @@ pub(crate) struct AlertState {
     pub(super) known_groups: BTreeMap<Group, Micros>,
     /// Since when each group has met a `<` condition in the logs that remain, while only deleted logs put that in doubt.
     pub(super) low_count_starts: BTreeMap<Group, Micros>,
+    pub(super) baselines: Baselines,
 }
 
 #[derive(Clone, Copy)]
@@ -55,7 +57,7 @@ pub(crate) struct FiringAlert {
 impl FiringAlert {
     /// Those that decided its matches, and have lost logs since.
     fn list_lost_nodes<'a>(&self, observation: &'a Observation) -> Vec<&'a String> {
-        (self.evidence).list_lost_nodes(&observation.losses, self.window)
+        observation.list_lost_nodes(&self.evidence, self.window.until)
     }
 }
 
@@ -82,7 +84,8 @@ impl AlertState {
         };
         if has_changed(|name| name == "by") {
             *self = AlertState::default();
-        } else if has_changed(|name| ["query", "nodes", "extract", "key"].contains(&name)) {
+        } else if has_changed(|name| ["query", "nodes", "extract", "key", "group"].contains(&name))
+        {
             // The new query may leave out any of them.
             self.known_groups.clear();
         }
@@ -127,9 +130,13 @@ impl AlertState {
         observation: &Observation,
         now: Micros,
     ) -> Option<String> {
-        self.set_access_groups(observation.access_groups.clone());
         let node_count = observation.searched_node_count;
         let complete_count = node_count.saturating_sub(observation.failed_node_count);
+        // A result to which no node has contributed does not state the credential's groups.
+        let has_matches = observation.max_counts.values().any(|count| *count > 0);
+        if complete_count > 0 || has_matches || observation.access_groups.is_some() {
+            self.set_access_groups(observation.access_groups.clone());
+        }
         let coverage = complete_count as f64 / node_count.max(1) as f64;
         self.last_result = Some(ResultFigures {
             time: now,
@@ -137,8 +144,9 @@ impl AlertState {
             coverage,
         });
         self.group_names.clone_from(&observation.group_names);
+        let added = self.baselines.add_observation(observation, rule.hold, now);
         let has_unknown_groups = match rule.condition {
-            Condition::Below(_) => !self.remember_groups(observation, now),
+            Condition::Below(_) => !self.remember_groups(observation, &added, now),
             Condition::Above(_) => {
                 self.known_groups.clear();
                 false
@@ -147,20 +155,29 @@ impl AlertState {
         let groups = (observation.max_counts.keys())
             .chain(self.firing.keys())
             .chain(self.known_groups.keys());
-        let get_count = |group: &Group| observation.min_counts.get(group).copied().unwrap_or(0);
         let mut groups = Vec::from_iter(BTreeSet::from_iter(groups).into_iter().cloned());
         groups.sort_by_cached_key(|group| {
-            (!self.firing.contains_key(group), Reverse(get_count(group)))
+            (
+                !self.firing.contains_key(group),
+                Reverse(observation.get_min_count(group)),
+            )
         });
-        let moved_count = self.count_moved_matches(observation);
         let previous_starts = std::mem::take(&mut self.low_count_starts);
         let mut shared_evidence = SharedEvidence::new();
         let (mut is_undecided, mut is_over_limit) = (false, false);
         for group in groups {
-            let mut decision = self.decide_condition(rule, &group, observation, moved_count);
+            let mut decision = self.decide_condition(rule, &group, observation, &added);
             is_undecided |= !matches!(decision, Decision::Met | Decision::NotMet);
+            let previous_start = previous_starts.get(&group).copied();
+            // A failed node leaves the wait running, unless the count is high without it.
+            if decision == Decision::Undecided
+                && rule.condition.is_met(observation.get_max_count(&group))
+                && let Some(start) = previous_start
+            {
+                self.low_count_starts.insert(group.clone(), start);
+            }
             if decision == Decision::MetInRemainingLogs {
-                let start = previous_starts.get(&group).copied().unwrap_or(now);
+                let start = previous_start.unwrap_or(now);
                 self.low_count_starts.insert(group.clone(), start);
                 // By then a single deletion has left the window, so this is retention, which has no end.
                 let length = observation.until.saturating_sub(observation.since);
@@ -183,6 +200,7 @@ impl AlertState {
         }
         let cause = match &observation.truncation {
             Some(reason) => format!("the result is truncated: {reason}"),
+            None if node_count == 0 => "no node is searched".to_owned(),
             None if is_undecided => "the condition cannot be decided without all logs".to_owned(),
             None if coverage < rule.min_coverage => "the coverage is below min_coverage".to_owned(),
             None if is_over_limit => format!(
@@ -197,11 +215,25 @@ impl AlertState {
     }
 
     /// Returns whether the limit has allowed all.
-    fn remember_groups(&mut self, observation: &Observation, now: Micros) -> bool {
-        (self.known_groups).retain(|_, last_seen| now - *last_seen < GROUP_MEMORY);
+    fn remember_groups(
+        &mut self,
+        observation: &Observation,
+        added: &AddedMatches,
+        now: Micros,
+    ) -> bool {
+        (self.known_groups).retain(|group, last_seen| {
+            now - *last_seen < GROUP_MEMORY && !observation.is_of_removed_node(group)
+        });
+        // A node that failed before the baselines may also have moved matches to a group that has none on all logs.
+        let accepts_new_groups = !(observation.has_movable_groups && observation.is_inexact);
         let mut has_all_groups = true;
-        for group in observation.max_counts.keys() {
-            if self.known_groups.len() < MAX_KNOWN_GROUPS || self.known_groups.contains_key(group) {
+        for (group, &count) in &observation.max_counts {
+            let is_known = self.known_groups.contains_key(group);
+            let may_be_empty = count > 0 && added.compute_max_count(group, count) >= count;
+            if may_be_empty || !(is_known || accepts_new_groups) {
+                continue;
+            }
+            if is_known || self.known_groups.len() < MAX_KNOWN_GROUPS {
                 self.known_groups.insert(group.clone(), now);
             } else {
                 has_all_groups = false;
@@ -210,36 +242,31 @@ impl AlertState {
         has_all_groups
     }
 
-    /// How many matches of the firing alerts may now count in other groups, since the node of their first error is lost.
-    fn count_moved_matches(&self, observation: &Observation) -> u64 {
-        let alerts = self.firing.iter().filter(|(_, alert)| {
-            observation.is_grouped_by_first_error && !alert.list_lost_nodes(observation).is_empty()
-        });
-        let count_lost_matches = |(group, alert): (&Group, &FiringAlert)| {
-            let count = observation.min_counts.get(group).copied().unwrap_or(0);
-            alert.count.saturating_sub(count)
-        };
-        alerts.map(count_lost_matches).sum()
-    }
-
     fn decide_condition(
         &self,
         rule: &AlertRule,
         group: &Group,
         observation: &Observation,
-        moved_count: u64,
+        added: &AddedMatches,
     ) -> Decision {
-        let [min_count, max_count] = [&observation.min_counts, &observation.max_counts]
-            .map(|counts| counts.get(group).copied().unwrap_or(0));
+        let (min_count, max_count) = (
+            observation.get_min_count(group),
+            observation.get_max_count(group),
+        );
+        let own_count = min_count.saturating_sub(added.compute_max_count(group, max_count));
         let (condition, alert) = (rule.condition, self.firing.get(group));
         let is_truncated = observation.truncation.is_some();
         match condition {
             Condition::Above(_) => {
-                let moved_count = if alert.is_some() { 0 } else { moved_count };
+                let count = if alert.is_some() {
+                    min_count
+                } else {
+                    own_count
+                };
                 // Some node of a large fleet is always missing, so only those that decided the alert count.
                 let has_lost_node =
                     || alert.is_some_and(|alert| !alert.list_lost_nodes(observation).is_empty());
-                if condition.is_met(min_count.saturating_sub(moved_count)) {
+                if condition.is_met(count) {
                     Decision::Met
                 } else if condition.is_met(max_count) || is_truncated || has_lost_node() {
                     Decision::Undecided
@@ -248,11 +275,11 @@ impl AlertState {
                 }
             }
             Condition::Below(_) => {
-                let is_known = self.known_groups.contains_key(group)
-                    || observation.max_counts.contains_key(group);
-                if !condition.is_met(min_count) {
+                let is_known = self.known_groups.contains_key(group) || own_count > 0;
+                let is_inexact = observation.is_inexact || observation.searched_node_count == 0;
+                if !condition.is_met(own_count) {
                     Decision::NotMet
-                } else if !condition.is_met(max_count) || is_truncated || observation.is_inexact {
+                } else if !condition.is_met(max_count) || is_truncated || is_inexact {
                     Decision::Undecided
                 } else if !is_known {
                     Decision::NotMet
@@ -291,7 +318,7 @@ impl AlertState {
         let alert = FiringAlert {
             started: previous.map_or(now, |previous| previous.started),
             confirmed: now,
-            count: observation.min_counts.get(&group).copied().unwrap_or(0),
+            count: observation.get_min_count(&group),
             window: Window {
                 since: observation.since,
                 until: observation.until,
@@ -302,5 +329,7 @@ impl AlertState {
     }
 }
 
+#[cfg(test)]
+mod fault_tests;
 #[cfg(test)]
 mod tests;

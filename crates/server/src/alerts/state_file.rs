@@ -1,5 +1,6 @@
 //! Keeps a rule's state across a restart, since an alert that a missing node holds cannot be computed again.
 
+use super::baselines::Baselines;
 use super::losses::Evidence;
 use super::observation::Group;
 use super::state::{AlertState, FiringAlert};
@@ -22,6 +23,8 @@ struct SavedState {
     evidence: Vec<Evidence>,
     known_groups: Vec<(Group, Micros)>,
     low_count_starts: Vec<(Group, Micros)>,
+    #[serde(default)]
+    baselines: Baselines,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -74,6 +77,7 @@ impl StateFile {
             firing: saved.firing.into_iter().map(restore_alert).collect(),
             known_groups: saved.known_groups.into_iter().collect(),
             low_count_starts: saved.low_count_starts.into_iter().collect(),
+            baselines: saved.baselines,
             ..AlertState::default()
         })
     }
@@ -99,7 +103,11 @@ impl StateFile {
 /// `None` if the next evaluation depends on nothing in `state`.
 pub(super) fn encode_state(state: &AlertState) -> Option<Vec<u8>> {
     let has_groups = state.known_groups.keys().any(|group| !group.is_empty());
-    if state.firing.is_empty() && state.low_count_starts.is_empty() && !has_groups {
+    if state.firing.is_empty()
+        && state.low_count_starts.is_empty()
+        && state.baselines.is_empty()
+        && !has_groups
+    {
         return None;
     }
     let (mut evidence, mut indexes) = (Vec::new(), HashMap::new());
@@ -125,6 +133,7 @@ pub(super) fn encode_state(state: &AlertState) -> Option<Vec<u8>> {
         evidence,
         known_groups: state.known_groups.clone().into_iter().collect(),
         low_count_starts: state.low_count_starts.clone().into_iter().collect(),
+        baselines: state.baselines.clone(),
     };
     Some(serde_json::to_vec(&saved).expect("all keys are strings"))
 }

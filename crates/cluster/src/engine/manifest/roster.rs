@@ -174,5 +174,14 @@ impl Manifest {
             }
             nodes[index].deleted.push(content.clone());
         }
+        for record in &self.session.inventory.terminations.records {
+            if let Some(node) = indexes
+                .get(&record.node.name)
+                .map(|index| &mut nodes[*index])
+                && node.status == NodeStatus::Terminated
+            {
+                node.last_seen = node.last_seen.max(record.node.retired);
+            }
+        }
     }
 }

@@ -1,11 +1,12 @@
 use super::*;
 use crate::alerts::losses::Loss;
+use crate::alerts::sample::NodeShare;
 use crate::alerts::state_file::{StateFile, encode_state};
 use insitu_client::saved_queries::parse_rules;
 use insitu_model::coverage::GapReason;
 use insitu_query::time::{HOUR, MINUTE};
 
-fn parse_rule(condition: &str) -> AlertRule {
+pub(super) fn parse_rule(condition: &str) -> AlertRule {
     let text = format!("[[query]]\nname = 'q'\nsearch = '*'\nalert.condition = '{condition}'");
     parse_rules(&text).unwrap().remove(0).alert.unwrap()
 }
@@ -189,9 +190,19 @@ fn a_deletion_starts_no_alert_and_retention_prevents_none() {
 
 #[test]
 fn matches_that_lose_their_first_error_start_no_other_alert() {
-    let observe_errors = |counts, missing_nodes| {
+    let observe_errors = |counts: &[(&str, u64, &str)], missing_nodes| {
+        let shares = counts.iter().map(|&(_, movable_count, node)| {
+            (
+                node.to_owned(),
+                NodeShare {
+                    movable_count,
+                    paired_count: 0,
+                },
+            )
+        });
         observe(counts, missing_nodes).map(|observation| Observation {
-            is_grouped_by_first_error: true,
+            has_movable_groups: true,
+            node_shares: Some(shares.collect()),
             ..observation
         })
     };
@@ -248,4 +259,92 @@ fn only_a_narrower_credential_discards_the_state() {
     assert_eq!(state.firing.len(), 1);
     state.set_access_groups(list_groups(&["web"]));
     assert!(state.firing.is_empty() && state.last_result.is_none());
+}
+
+#[test]
+fn a_failed_node_does_not_restart_the_wait_beside_retention() {
+    let (low, deletion) = ([("x", 1, "a")], [build_deletion(0, MINUTE)]);
+    check_steps(
+        "count < 5",
+        vec![
+            (0, observe_losses(&low, &deletion), "", true),
+            (30 * MINUTE, observe(&low, &["c"]), "", true),
+            (HOUR, observe_losses(&low, &deletion), "x", true),
+        ],
+    );
+}
+
+#[test]
+fn a_low_count_needs_a_searched_node_and_ends_with_its_machine() {
+    let observe_nodes = |counts, present_nodes: &[&str]| {
+        observe(counts, &[]).map(|observation| Observation {
+            group_names: vec!["node".into()],
+            searched_node_count: present_nodes.len(),
+            present_nodes: (!present_nodes.is_empty())
+                .then(|| present_nodes.iter().map(|it| it.to_string()).collect()),
+            ..observation
+        })
+    };
+    check_steps(
+        "count < 1",
+        vec![
+            (
+                0,
+                observe_nodes(&[("a", 1, "a"), ("b", 1, "b")], &["a", "b"]),
+                "",
+                false,
+            ),
+            (1, observe_nodes(&[], &[]), "", true),
+            (2, observe_nodes(&[], &["a", "b"]), "ab", false),
+            (3, observe_nodes(&[], &["b"]), "b", false),
+        ],
+    );
+}
+
+#[test]
+fn unpaired_requests_count_unless_the_lost_node_had_pairs() {
+    for (node, expected_groups) in [("a", ""), ("c", "x")] {
+        let share = NodeShare {
+            movable_count: 0,
+            paired_count: 10,
+        };
+        let healthy = observe(&[("x", 10, "b")], &[]).map(|observation| Observation {
+            node_shares: Some([("a".to_owned(), share)].into()),
+            ..observation
+        });
+        let doubled = observe(&[("x", 20, "b")], &[node]).map(|observation| Observation {
+            max_split_count: 10,
+            ..observation
+        });
+        let has_problem = expected_groups.is_empty();
+        check_steps(
+            "count > 15",
+            vec![
+                (0, healthy, "", false),
+                (1, doubled, expected_groups, has_problem),
+            ],
+        );
+    }
+}
+
+#[test]
+fn a_total_outage_keeps_the_alerts_of_a_limited_credential() {
+    let observe_limited = |counts, missing_nodes| {
+        observe(counts, missing_nodes).map(|observation| Observation {
+            access_groups: Some(vec!["web".into()]),
+            ..observation
+        })
+    };
+    let outage = observe(&[], &["a"]).map(|observation| Observation {
+        searched_node_count: 1,
+        ..observation
+    });
+    check_steps(
+        "count > 5",
+        vec![
+            (0, observe_limited(&[("x", 9, "a")], &[]), "x", false),
+            (1, outage, "x", true),
+            (2, observe_limited(&[], &["a"]), "x", true),
+        ],
+    );
 }

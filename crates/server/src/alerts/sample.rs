@@ -1,0 +1,157 @@
+//! What the timelines of a pattern's newest matches show about all its matches.
+
+use insitu_join::{DELETED_LOG_REASON, UNCOVERED_CALL_REASON};
+use insitu_model::record::{Certainty, Line, LineIds, Trace};
+use insitu_protocol::statement::Statement;
+use insitu_protocol::timelines::is_unpaired;
+use insitu_query::Micros;
+use insitu_query::ids::is_unpaired_request;
+use insitu_query::pattern::Group;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The matches that the loss of one node can turn into others.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct NodeShare {
+    /// It may have the value of their group, and another node has an event of a step.
+    pub movable_count: u64,
+    /// It has a pair of IDs that joins their parts.
+    pub paired_count: u64,
+}
+
+/// By node.
+pub(crate) type NodeShares = BTreeMap<String, NodeShare>;
+
+#[derive(Default)]
+pub(super) struct MatchSample {
+    /// Those with an event that decides a match.
+    pub nodes: BTreeSet<String>,
+    /// Those that have lost logs between the count and the sample.
+    pub lost_nodes: Vec<String>,
+    /// The match times of the absences that a deleted log may have refuted.
+    pub deleted_absence_times: Vec<Micros>,
+    shares: NodeShares,
+    /// The `possible` matches that a lost span between the caller and the callee may have created.
+    doubtful_call_count: u64,
+    /// The services of each `possible` match that may be a part of a trace whose pair of IDs is lost.
+    unpaired_services: Vec<BTreeSet<String>>,
+    /// For each other match, the services with a line that has both its trace ID and a request ID.
+    pairing_services: Vec<BTreeSet<String>>,
+}
+
+/// Whether some step of the pattern of `statement`, with its call and its `span_duration`, passes `test`.
+pub(super) fn has_step(statement: &Statement, test: impl Fn(&Group) -> bool) -> bool {
+    let sequences = (statement.get_pattern()).map_or_else(Vec::new, |it| it.root.list_sequences());
+    sequences.iter().flat_map(|it| &it.groups).any(test)
+}
+
+impl MatchSample {
+    fn count_traces(&self) -> u64 {
+        (self.unpaired_services.len() + self.pairing_services.len()) as u64
+    }
+
+    /// The part of `total` matches that `count` of the sample stand for.
+    fn scale_count(&self, count: u64, total: u64) -> u64 {
+        let trace_count = self.count_traces().max(1);
+        (count.saturating_mul(total.max(trace_count))).div_ceil(trace_count)
+    }
+
+    pub fn estimate_doubtful_calls(&self, total: u64) -> u64 {
+        self.scale_count(self.doubtful_call_count, total)
+    }
+
+    pub fn estimate_shares(&self, total: u64, has_groups: bool) -> NodeShares {
+        let mut shares = self.shares.clone();
+        for share in shares.values_mut() {
+            share.movable_count = self.scale_count(share.movable_count, total);
+            share.paired_count = self.scale_count(share.paired_count, total);
+        }
+        let whole = NodeShare {
+            movable_count: total * u64::from(has_groups),
+            paired_count: total,
+        };
+        shares.extend(self.lost_nodes.iter().map(|node| (node.clone(), whole)));
+        shares
+    }
+
+    /// How many of the `total` matches may be a second part of one that has no pair, and how many of any other. A service
+    /// that logs the pair of a trace's request itself would have done so for a further request of that trace.
+    pub fn compute_max_duplicate_counts(&self, total: u64) -> [u64; 2] {
+        let may_have_duplicate = |pairing: &&BTreeSet<String>| {
+            (self.unpaired_services.iter()).any(|unpaired| unpaired.is_disjoint(pairing))
+        };
+        let candidates = self.pairing_services.iter().filter(may_have_duplicate);
+        let pairless_count = candidates.clone().filter(|it| it.is_empty()).count();
+        let (unpaired_count, paired_count) =
+            (self.unpaired_services.len(), self.pairing_services.len());
+        [pairless_count, candidates.count()].map(|candidate_count| {
+            if unpaired_count == 0 || paired_count > 0 && candidate_count == 0 {
+                return 0;
+            }
+            unpaired_count.min(candidate_count) as u64 + total.saturating_sub(self.count_traces())
+        })
+    }
+
+    /// `has_groups`: the rule has `by`.
+    pub fn add_trace(&mut self, trace: &Trace, statement: &Statement, has_groups: bool) {
+        self.add_pairs(trace);
+        self.add_reason(trace, statement);
+        let list_nodes = |test: &dyn Fn(&Line) -> bool| {
+            let lines = trace.events.iter().filter(|line| test(line));
+            BTreeSet::from_iter(lines.map(|line| &*line.key.node))
+        };
+        let has_linked_step =
+            (trace.events.iter()).any(|it| it.steps != 0 && it.get_trace_name().is_none());
+        let count_ids = |ids: &LineIds| ids.others.len() + usize::from(ids.trace.is_some());
+        let pair_nodes = list_nodes(&|line| {
+            has_linked_step && line.ids.as_deref().is_some_and(|ids| count_ids(ids) > 1)
+        });
+        let step_nodes = list_nodes(&|line| line.steps != 0);
+        for node in list_nodes(&|_| true) {
+            let has_pair = pair_nodes.contains(node);
+            if has_pair || has_groups || statement.needs_all_events() {
+                self.nodes.insert(node.to_string());
+            }
+            let is_movable = has_groups && step_nodes.iter().any(|other| *other != node);
+            if has_pair || is_movable {
+                let share = self.shares.entry(node.to_string()).or_default();
+                share.movable_count += u64::from(is_movable);
+                share.paired_count += u64::from(has_pair);
+            }
+        }
+    }
+
+    fn add_pairs(&mut self, trace: &Trace) {
+        let events = || trace.events.iter();
+        let get_service = |line: &Line| line.content.get_service().to_owned();
+        if trace.certainty == Certainty::Possible && events().any(is_unpaired) {
+            (self.unpaired_services).push(events().map(get_service).collect());
+        } else {
+            let has_pair = |line: &&Line| {
+                line.ids.as_deref().is_some_and(|ids| {
+                    ids.trace.is_some()
+                        && (ids.others.iter()).any(|(id, _)| is_unpaired_request(id.rank))
+                })
+            };
+            (self.pairing_services).push(events().filter(has_pair).map(get_service).collect());
+        }
+    }
+
+    fn add_reason(&mut self, trace: &Trace, statement: &Statement) {
+        match trace.reason.as_deref() {
+            None | Some(UNCOVERED_CALL_REASON) => {}
+            Some(DELETED_LOG_REASON) => self.deleted_absence_times.push(trace.match_time),
+            Some(_) => {
+                // Without parent IDs, each call is possible on all logs too, and only `~>` depends on the spans between.
+                let needs_shown_parent = |step: &Group| {
+                    (step.call).is_some_and(|call| call.is_direct && call.follows_timeline)
+                };
+                let has_parent_id = |line: &Line| line.content.get_parent_span_id().is_some();
+                let is_doubtful = statement.outlines.tests_spans
+                    && (has_step(statement, needs_shown_parent)
+                        || trace.events.iter().any(has_parent_id));
+                self.doubtful_call_count += u64::from(is_doubtful);
+            }
+        }
+    }
+}
