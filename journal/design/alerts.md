@@ -33,7 +33,7 @@ A trace that loses the node with its value of `by` counts in another group, and 
 | **The least of that share, that decrease and the group's increase** | Chosen. It needs timelines before the loss, so they are read whenever the total is a third of the bound |
 
 A trace whose steps are all on the lost node vanishes, and is no part of the share. The generated test has 2,000 fleets with a steady load, 20 evaluations each, and compares the alerts with those of the same fleet without faults.
-Its 30th fleet refuted my first version: a baseline that is taken beside one loss has moved matches, which a second loss keeps in place when the first ends. So such a baseline now has the range of all counts since the first loss, for up to `hold`.
+Its 30th fleet refuted my first version: a baseline that is taken beside one loss has moved matches, which a second loss keeps in place when the first ends. It also lacks the traces that the first loss hides. So such a baseline now has the range of all counts and shares since the first loss, for up to `hold`.
 It models the results, so the scripts of these bugs cover the requests.
 
 A query doubts an absence for `margin`, an hour, after a deleted log, and for 15 more minutes after `node leave`. With one scale-in an hour, no absence alert would ever start (2143).

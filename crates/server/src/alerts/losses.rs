@@ -100,12 +100,12 @@ impl Evidence {
         (self.known_losses).insert(node.to_owned(), losses.unwrap_or_default());
     }
 
-    /// Those of its nodes that have a further loss. `window` is from the first event that the present count can use
-    /// to the end of the earlier count. Only a deletion in it has removed a match that would still count, while a failed
-    /// node may still be logging them.
+    /// Those of its nodes that have a further loss. A deletion must end after `window.since`, where the present
+    /// count's events begin, and begin before `window.until`, where the earlier count ended. A failed node may still be
+    /// logging matches.
     pub fn list_lost_nodes<'a>(&self, losses: &'a Losses, window: Window) -> Vec<&'a String> {
         let is_outside =
-            |deleted: &Window| deleted.since.max(window.since) >= deleted.until.min(window.until);
+            |deleted: &Window| deleted.until <= window.since || deleted.since >= window.until;
         let is_new = |node: &str, loss: &Loss| {
             !matches!(loss, Loss::Deletion(deleted, _) if is_outside(deleted))
                 && !is_known(&self.known_losses, node, loss)

@@ -113,7 +113,8 @@ impl MatchSample {
                 self.nodes.insert(node.to_string());
             }
             let is_movable = has_groups && step_nodes.iter().any(|other| *other != node);
-            if has_pair || is_movable {
+            // The loss of a node without a share hides traces, and with them the shares of other nodes.
+            if has_pair || has_groups {
                 let share = self.shares.entry(node.to_string()).or_default();
                 share.movable_count += u64::from(is_movable);
                 share.paired_count += u64::from(has_pair);

@@ -46,12 +46,8 @@ fn observe_traces(traces: &[Trace], losses: &Losses, now: Micros) -> Observation
         *counts.entry(vec![value]).or_default() += 1;
         for node in BTreeSet::from_iter(events.iter().map(|(node, ..)| node)) {
             nodes.insert(node.clone());
-            if events
-                .iter()
-                .any(|(other, is_step, _)| *is_step && other != node)
-            {
-                shares.entry(node.clone()).or_default().movable_count += 1;
-            }
+            let is_movable = (events.iter()).any(|(other, is_step, _)| *is_step && other != node);
+            shares.entry(node.clone()).or_default().movable_count += u64::from(is_movable);
         }
     }
     let failed_node_count = losses.values().filter(|it| it[0] == Loss::Node).count();
