@@ -49,7 +49,7 @@ export async function findFleetStart(queries, grid) {
   const firstEnd = grid.getTime(grid.findFirstLoggedIndex(queries.summary) + 1);
   if (!until || Date.parse(until) < Date.parse(firstEnd)) return undefined;
   const nodeCount = listNodes(queries.summary, "complete", "partial").length;
-  const changes = { query: "*", until, by: "node", top: "all", timeout: TIMEOUT };
+  const changes = { query: "*", until, by: "node", timeout: TIMEOUT };
   const result = await queries.runQuery("stats", changes).catch(() => undefined);
   const isUsable = result && !["truncated", "refused"].includes(result.summary.status);
   return isUsable && 2 * (result.row?.length ?? 0) < nodeCount ? until : undefined;

@@ -123,7 +123,9 @@ pub(super) async fn observe_query(
 /// The values of the field `node` of the machines that have not been removed. `None` if the list may lack some.
 fn list_present_nodes(coverage: &Coverage) -> Option<BTreeSet<String>> {
     let mut gaps = coverage.nodes.iter().flat_map(|node| &node.gaps);
-    if coverage.count_searched_nodes() == 0 || gaps.any(|gap| gap.reason == GapReason::Inventory) {
+    // Without a coordinator, the list is the client's own.
+    let has_answer = (coverage.nodes.iter()).any(|node| !node.ranges.is_empty());
+    if !has_answer || gaps.any(|gap| gap.reason == GapReason::Inventory) {
         return None;
     }
     let nodes = (coverage.nodes.iter())
