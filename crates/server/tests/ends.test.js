@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { describe, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { repeat, setUpUi } from "./browser.js";
 
 const createEvent = (seconds, msg) => ({
@@ -66,15 +67,22 @@ describe("a server with the agents' clock", () => {
   }
 });
 
-describe("a server whose clock is 2 minutes behind", () => {
+describe("a server whose clock is 15 s behind", () => {
   const library = execFileSync("faketime", ["-m", "now", "printenv", "LD_PRELOAD"], { encoding: "utf8" });
-  const environment = { LD_PRELOAD: library.trim(), FAKETIME: "-120", FAKETIME_DONT_FAKE_MONOTONIC: "1" };
+  const environment = { LD_PRELOAD: library.trim(), FAKETIME: "-15", FAKETIME_DONT_FAKE_MONOTONIC: "1" };
   const ui = setUpUi(createLogs(), {}, environment);
 
-  test("the page lists the newest lines", async () => {
+  test("the page lists the newest lines", { timeout: 180_000 }, async () => {
     const headers = { Authorization: `Bearer ${ui.cluster.url.hash.split("=")[1]}` };
-    const response = await fetch(`${ui.cluster.url.origin}/api/v1/search?query=failed&limit=0`, { headers });
-    assert.match(await response.text(), /"total":10/);
-    assert.match(await readSummary(ui, "failed"), /^10 lines|clock/);
+    const fetchResult = async (query) =>
+      (await fetch(`${ui.cluster.url.origin}/api/v1/search?query=${query}&limit=0`, { headers })).text();
+    // An agent refuses the queries that were signed, by the client's clock, before its first start.
+    while (!/"status":"complete"/.test(await fetchResult("failed"))) await setTimeout(500);
+    ui.cluster.appendEvents(
+      "recent",
+      repeat(10, () => createEvent(0, "newest")),
+    );
+    assert.match(await fetchResult("newest"), /"total":10/);
+    assert.match(await readSummary(ui, "newest"), /^10 lines/);
   });
 });
