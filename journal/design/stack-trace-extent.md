@@ -25,10 +25,11 @@ exception or `Traceback` then starts an event.
 | --- | --- |
 | Always split | Not built. It makes an error of each exception that a library logs at `debug`, and takes its trace ID |
 | Split, and mark the boundary | Not built. Every count that includes either event would be `partial` |
-| Join, and mark the level | Kept, unless the record mentions a failure, ends in a colon or repeats the exception's message. Only queries on the level depend on it. No file of the samples gets the mark |
+| Join, and mark the level unless the record mentions a failure, ends in a colon or repeats the exception's message | No file of the samples got the mark. But the random logs of the end-to-end properties add stack traces to any record, as `log.debug("releasing", e)` does, and 9 tests saw `partial` results on those healthy logs |
+| The same, only after a record about a start-up | Kept. After any other record, only a pause decides (bug 2232) |
 
 An access line, a JSON record and a line that is no logger's record have no stack trace of their own, so there the split needs no mark.
-A pause of 2 s in the write history also splits. That evidence is lost when the history merges its spans, and the mark then remains. After a warning or an error there is no mark (bug 2231).
+A pause of 2 s in the write history also splits. That evidence is lost when the history merges its spans, and the two are then joined (bug 2231).
 
 ## Syslog
 

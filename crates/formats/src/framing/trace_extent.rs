@@ -10,8 +10,8 @@ use crate::framing::stack_trace::{
 use crate::framing::{repeated_header, wrapped};
 use crate::scan::{find_any, is_blank};
 use crate::tables::records::{
-    CAUSE_PREFIXES, CAUSE_STEMS, GROUP_TRACEBACK, INCIDENT_STEMS, TRACEBACK, TRACEBACK_FRAME,
-    TRACEBACK_QUOTE,
+    CAUSE_PREFIXES, CAUSE_STEMS, GROUP_TRACEBACK, INCIDENT_STEMS, START_UP_STEMS, TRACEBACK,
+    TRACEBACK_FRAME, TRACEBACK_QUOTE,
 };
 use crate::tables::{equals_any, starts_with_any};
 use crate::time::timestamp::MICROS_PER_SECOND;
@@ -136,7 +136,7 @@ impl TracePhase {
 }
 
 /// Reviews the level of `record`, whose `text` has several lines. With a stack trace, an event without a level is an error.
-/// After a record below `warn` that announces none, the stack trace may be an error that no logger has written.
+/// After a record below `warn` about a start-up, the stack trace may be an error that no logger has written.
 #[inline(never)]
 pub fn review_level(record: &mut Record<'_>, format: &Format, text: &[u8]) {
     if record.canonical.level >= Some(Level::Warn) {
@@ -167,7 +167,10 @@ pub fn review_level(record: &mut Record<'_>, format: &Format, text: &[u8]) {
     {
         let rank = Rank::new(Origin::Message, priority::HEADER);
         record.add_level(b"", Level::Error, rank);
-    } else if format.event_start.is_none() && !announces_trace(head) {
+    } else if format.event_start.is_none()
+        && has_stem(head, &START_UP_STEMS)
+        && !announces_trace(head)
+    {
         record.depends_on_digits = true;
         if message.is_none_or(|message| memchr::memmem::find(head, message).is_none()) {
             record.mark_undecided(Reading::Level(Some(Level::Error)), Some("event_start"));

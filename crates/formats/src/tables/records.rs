@@ -105,6 +105,17 @@ pub const INCIDENT_STEMS: [&str; 16] = [
     "stack",
 ];
 
+/// Words of the last records of a server's start-up, after which its log may get only what the application prints.
+pub const START_UP_STEMS: [&str; 7] = [
+    "started",
+    "startup",
+    "listening",
+    " ready",
+    "running on",
+    "deployment of",
+    "initialized",
+];
+
 /// What starts a further exception of a Java stack trace. Logback's `%rEx` prints the root cause first.
 pub const CAUSE_PREFIXES: [&str; 2] = ["Caused by: ", "Wrapped by: "];
 

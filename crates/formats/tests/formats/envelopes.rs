@@ -284,7 +284,7 @@ fn exceptions_without_frames_are_separate_events() {
 }
 
 #[test]
-fn a_stack_trace_after_a_record_that_announces_none_may_be_an_error() {
+fn a_stack_trace_after_a_start_up_record_may_be_an_error() {
     for (head, level, is_undecided) in [
         (
             "2024-03-05 10:00:00 INFO Server startup in 2578 ms",
@@ -302,6 +302,16 @@ fn a_stack_trace_after_a_record_that_announces_none_may_be_an_error() {
             false,
         ),
         ("2024-03-05 10:00:00 INFO the cart is closed", "info", false),
+        (
+            "2024-03-05 10:00:00 INFO started, but the cart is closed",
+            "info",
+            false,
+        ),
+        (
+            "2024-03-05 10:00:00 DEBUG releasing the connection",
+            "debug",
+            false,
+        ),
         ("2024-03-05 10:00:00 paying", "error", false),
     ] {
         let output = format!("{head}\n{}", STACK_TRACES[0][0]);

@@ -138,6 +138,17 @@ fn known_issue_2231_line_after_a_pause_stays_an_event_as_its_log_grows() {
 }
 
 #[test]
+#[should_panic(expected = "the printed exception is no error")]
+fn known_issue_2232_printed_stack_trace_directly_after_an_info_record_is_an_error() {
+    let mut node = Node::new(false);
+    let text =
+        "2024-03-05T01:00:00Z INFO order paid\na.LockException: held\n\tat a.B.c(B.java:7)\n";
+    write_at(&mut node, "a.log", text, HOUR);
+    let (count, _) = search_lines(&*node.open_snapshot(), "level:error", Window::ALL);
+    assert_eq!(count, 1, "the printed exception is no error");
+}
+
+#[test]
 fn banner_is_not_later_than_the_first_timestamp() {
     let mut node = Node::new(true);
     let text = "banner\n".to_owned() + &format_json(1) + &format_json(9);
