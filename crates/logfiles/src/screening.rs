@@ -71,17 +71,21 @@ pub(crate) fn screen_file(
     )
 }
 
-/// Whether `member` has random bytes beside its archive among `members`, as logrotate's `shred` leaves it before the deletion.
+/// Whether `member` has no text beside its archive among `members`, as logrotate's `shred` leaves it before the deletion.
 pub(crate) fn is_shredded(member: &Member, fingerprint: &Fingerprint, members: &[Member]) -> bool {
     let is_archive = |other: &Member| {
         has_compression_extension(other.get_name())
             && have_same_base_name(&other.real_path, &member.real_path)
     };
-    fingerprint.is_binary
-        && fingerprint.compression.is_none()
-        && str::from_utf8(&fingerprint.head).is_err()
-        && !has_time_of_day(&fingerprint.head)
-        && members.iter().any(is_archive)
+    let head = &*fingerprint.head;
+    // One in 13 random bytes is such a control character.
+    let control_bytes = head
+        .iter()
+        .filter(|byte| matches!(byte, 1..=6 | 14..=26 | 28));
+    let is_random = str::from_utf8(head).is_err() && control_bytes.count() * 32 > head.len();
+    // With over three passes, some repeat three bytes.
+    let is_pattern = head.len() > 6 && head.starts_with(&head[3..]) && !head.contains(&b'\n');
+    fingerprint.compression.is_none() && (is_random || is_pattern) && members.iter().any(is_archive)
 }
 
 /// Whether `name` is that of a file that a web server keeps compressed with Brotli.
