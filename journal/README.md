@@ -9,6 +9,7 @@ The history behind the code: each problem, the options with their numbers, and w
 - [Access groups fail closed](design/groups-fail-closed.md)
 - [Peers keep a node's list of files](design/log-records.md)
 - [A limit shortens the window of a join](design/growing-ranges.md)
+- [Short queries beside broad ones](design/short-queries-beside-broad-ones.md)
 - [One verdict for all outputs](design/one-verdict.md)
 - [Aggregates](design/aggregates.md)
 - [Alerts](design/alerts.md)

@@ -1,7 +1,7 @@
 //! Reserves the memory of a scan that computes a large aggregate, many templates or a large sample. Queries share the threads in slices,
 //! so without a reservation all of them would grow at once.
 
-use crate::{Budget, MemoryPool, Purpose, Reservation};
+use crate::{Budget, MemoryPool, Purpose, Rank, Reservation};
 use insitu_scheduler::Work;
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -24,6 +24,8 @@ pub struct LargeAggregatePermit {
     reservation: Mutex<Reservation>,
     is_huge: AtomicBool,
     is_refused: AtomicBool,
+    /// That of a large aggregate of the work of [`Self::run_with_retry`], at its start.
+    rank: Mutex<Rank>,
 }
 
 impl Default for LargeAggregatePermit {
@@ -40,12 +42,14 @@ impl LargeAggregatePermit {
             budget,
             is_huge: AtomicBool::new(false),
             is_refused: AtomicBool::new(false),
+            rank: Mutex::default(),
         }
     }
 
     /// Runs `compute`, which may stop early once [`Self::try_acquire`] has failed. Its result is then discarded, and it runs
     /// again with the memory. So a waiting query holds no buffers and only one thread.
     pub fn run_with_retry<T: Default>(&self, work: &Work, compute: impl Fn() -> T) -> T {
+        *self.rank.lock() = Rank::from_work(work, LARGE_AGGREGATE_BYTES);
         if work.has_huge_aggregate.load(Relaxed) {
             self.try_acquire(AggregateSize::Huge);
         }
@@ -58,7 +62,9 @@ impl LargeAggregatePermit {
                 }
             }
             *self.reservation.lock() = self.budget.create_empty_reservation();
-            let Some(reservation) = self.budget.reserve_blocking(self.get_needed_bytes(), work)
+            let Some(reservation) = self
+                .budget
+                .reserve_short_first(self.get_needed_bytes(), work)
             else {
                 return T::default();
             };
@@ -73,7 +79,9 @@ impl LargeAggregatePermit {
         let mut reservation = self.reservation.lock();
         let (held_bytes, needed_bytes) = (reservation.get_amount(), self.get_needed_bytes());
         if held_bytes < needed_bytes && !self.is_refused() {
-            let would_overtake = held_bytes == 0 && self.budget.has_waiters();
+            let (rank, is_huge) = (*self.rank.lock(), self.is_huge.load(Relaxed));
+            let would_overtake =
+                held_bytes == 0 && self.budget.has_waiter(|other| is_huge || other <= rank);
             let needed_bytes = needed_bytes.min(self.budget.get_capacity()).max(held_bytes);
             if would_overtake || !reservation.try_resize(needed_bytes) {
                 self.is_refused.store(true, Relaxed);
@@ -99,6 +107,29 @@ impl LargeAggregatePermit {
 mod tests {
     use super::*;
     use std::time::Duration;
+
+    #[test]
+    fn short_work_overtakes_the_waiting_aggregates_of_long_works() {
+        let budget = MemoryPool::new(160 << 20).get_budget(Purpose::ScanAggregate);
+        let [holder, waiter, short] = [(); 3].map(|()| LargeAggregatePermit::new(budget.clone()));
+        let long_work = Work::default();
+        long_work.demote(insitu_scheduler::Priority::Low);
+        assert!(holder.try_acquire(AggregateSize::Huge));
+        let acquire_huge = || waiter.try_acquire(AggregateSize::Huge);
+        std::thread::scope(|scope| {
+            let waiting = scope.spawn(|| waiter.run_with_retry(&long_work, acquire_huge));
+            while !budget.has_waiters() {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            // A cancelled work does not wait, so it gets only the memory that is granted at once.
+            let short_work = Work::default();
+            short_work.is_cancelled.store(true, Relaxed);
+            let has_overtaken =
+                short.run_with_retry(&short_work, || short.try_acquire(AggregateSize::Large));
+            drop(holder);
+            assert!(waiting.join().unwrap() && has_overtaken);
+        });
+    }
 
     #[test]
     fn a_third_aggregate_waits_for_a_release_or_its_cancellation() {

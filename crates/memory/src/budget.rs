@@ -27,6 +27,19 @@ pub struct Rank {
     pub query_id: u64,
 }
 
+impl Rank {
+    /// The order of [`Budget::reserve_short_first`]. All long works have one rank, and so take turns.
+    pub(crate) fn from_work(work: &Work, amount: u64) -> Rank {
+        Rank {
+            user_share: match work.is_long() {
+                true => u32::MAX,
+                false => (amount >> 20) as u32,
+            },
+            ..Rank::default()
+        }
+    }
+}
+
 /// Why a wait has ended without a reservation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReserveError {
@@ -115,18 +128,33 @@ impl Budget {
     /// An `amount` above the capacity runs alone. A thread that holds a reservation of this purpose does not wait. If no
     /// holder calls [`Reservation::report_progress`] for 2 s, the purposes of readers admit the first waiter anyway.
     pub fn reserve_blocking(&self, amount: u64, work: &Work) -> Option<Reservation> {
+        self.reserve_blocking_with_rank(Rank::default(), amount, work)
+    }
+
+    /// Like [`Self::reserve_blocking`], but a short `work` overtakes the long ones, and the short ones that need more.
+    pub fn reserve_short_first(&self, amount: u64, work: &Work) -> Option<Reservation> {
+        self.reserve_blocking_with_rank(Rank::from_work(work, amount), amount, work)
+    }
+
+    fn reserve_blocking_with_rank(
+        &self,
+        rank: Rank,
+        amount: u64,
+        work: &Work,
+    ) -> Option<Reservation> {
         let thread_id =
             BuildHasherDefault::<DefaultHasher>::new().hash_one(std::thread::current().id());
         loop {
             let mut state = self.pool.state.lock();
             let account = &state.accounts[self.index];
-            let is_first = account.iterate_waiting_ranks().next().is_none();
+            let is_first =
+                (account.iterate_waiting_ranks().next()).is_none_or(|first| rank < first);
             if account.holders.contains_key(&thread_id)
                 || (is_first && state.can_serve(self.index, amount))
             {
                 return Some(self.grant_amount(state, amount).assign_holder(thread_id));
             }
-            let (ticket, receiver) = self.enqueue_waiter(&mut state, Rank::default(), amount);
+            let (ticket, receiver) = self.enqueue_waiter(&mut state, rank, amount);
             drop(state);
             // A lower limit sheds the waiter, which then queues again.
             if let Ok(reservation) = self.block_until_served(ticket, receiver, work) {
@@ -153,7 +181,7 @@ impl Budget {
             && (account.iterate_waiting_ranks()).any(|rank| rank.query_id != query_id)
     }
 
-    fn has_waiter(&self, predicate: impl FnMut(Rank) -> bool) -> bool {
+    pub(crate) fn has_waiter(&self, predicate: impl FnMut(Rank) -> bool) -> bool {
         let state = self.pool.state.lock();
         (state.accounts[self.index].iterate_waiting_ranks()).any(predicate)
     }

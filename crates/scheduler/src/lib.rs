@@ -19,6 +19,7 @@
 //! for another thread. On other threads, both only count.
 
 mod budget;
+mod cost_limit;
 mod host_load;
 mod monitor;
 mod os_thread;
@@ -31,6 +32,7 @@ mod threads;
 mod work;
 
 pub use budget::demote_long_work;
+pub use cost_limit::{is_cost_exceeded, run_within_cost, try_charge_cost};
 pub use host_load::{read_host_load, read_process_cpu_time};
 pub use os_thread::{ThreadTimes, ThreadWatch, read_thread_times, set_kernel_slice};
 pub use runner::{

@@ -212,7 +212,10 @@ impl Reader {
     /// Returns 0 only at the end of the generation's own content.
     fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, ReadError> {
         let record_error = |error: &ReadError| {
-            if let ReadError::Unreadable(_) = error {
+            // A cancellation ends the wait for a decoder's memory with an error, and other queries share `content`.
+            if let ReadError::Unreadable(_) = error
+                && !self.work.is_cancelled.load(Ordering::Relaxed)
+            {
                 self.content.read_error.get_or_init(|| error.clone());
                 READ_ERROR_COUNT.fetch_add(1, Ordering::SeqCst);
             }

@@ -499,13 +499,14 @@ impl Manifest {
             && !self.has_hidden_lines
     }
 
-    /// Whether a join that starts now lacks any tuples, so that it can prove no absence.
+    /// Whether a join that starts now lacks any tuples, so that it can prove no absence. After [`Manifest::move_since`]
+    /// it lacks none, since it reads the lookback and the margin of that time.
     pub fn has_tuple_gaps(&self) -> bool {
         let has_gap = |state: &NodeState| !state.has_no_tuples && !state.has_all_tuples();
         self.frozen_tuple_gaps.unwrap_or_else(|| {
             self.has_hidden_tuples
                 || self.has_unlinked_tuples
-                || !self.has_whole_scope()
+                || self.roster_gaps.doubt.is_some()
                 || self.nodes.iter().any(has_gap)
         })
     }

@@ -14,6 +14,7 @@ use insitu_protocol::runtime::{run_with, to_duration};
 use insitu_protocol::{Block, CallMode};
 use insitu_query::Micros;
 use insitu_query::time::{Window, format_duration};
+use insitu_scheduler::run_within_cost;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -25,6 +26,11 @@ const MAX_PERMIT_DURATION: Duration = Duration::from_millis(50);
 const LATE_USER_SHARE: u32 = 2;
 /// A smaller reply is kept for hedges without a reservation.
 const MIN_RESERVED_REPLY_BYTES: u64 = 32 << 10;
+
+/// A first slice that relies on the index is replaced by short ones if its plan has more estimated CPU time than this,
+/// or than the timeout divided by [`FIRST_SLICES_PER_TIMEOUT`].
+const MAX_FIRST_SLICE_COST: Duration = Duration::from_millis(250);
+const FIRST_SLICES_PER_TIMEOUT: u32 = 16;
 
 /// Reads the events in a range.
 type Read<O> = fn(&O, &Leaf, Window) -> Result<Reply<<O as Operator>::Output>, GapReason>;
@@ -84,6 +90,7 @@ impl IndexUse {
             Operation::Trace { .. } if leaf.statement.fields.ids.is_default() => IndexUse::Lookup,
             _ if leaf.statement.has_regex() => IndexUse::Nothing,
             _ if has_template_counts(leaf, operator.allows_provisional_reply()) => IndexUse::Lookup,
+            _ if leaf.has_costly_scan.load(Relaxed) => IndexUse::Nothing,
             _ => IndexUse::Scan,
         }
     }
@@ -302,6 +309,7 @@ impl<O: Operator> Scan<O> {
         if std::mem::take(&mut self.has_assumptions) {
             return self.finish_scan(leaf, window);
         }
+        let mut has_cost_limit = false;
         let slicer = self.slicer.get_or_insert_with(|| {
             if !self.is_repeated {
                 leaf.allow_assumptions();
@@ -314,15 +322,31 @@ impl<O: Operator> Scan<O> {
                 since: Micros::MIN,
                 until: leaf.start.parameters.started,
             };
+            let index_use = IndexUse::from_query(leaf, &self.operator);
+            // Beside a repeated scan, a later round could use the incomplete selection of a stopped slice.
+            has_cost_limit = matches!(index_use, IndexUse::Scan)
+                && !(self.is_repeated && self.slicing == Slicing::Growing);
             Slicer::new(
                 self.slicing,
                 &extents,
-                IndexUse::from_query(leaf, &self.operator),
+                index_use,
                 leaf.request.window.intersect(past),
             )
         });
         leaf.wait_for_index(window.intersect(slicer.get_range()));
-        let reply = (self.read)(&self.operator, leaf, slicer.get_range())?;
+        let read = || (self.read)(&self.operator, leaf, slicer.get_range());
+        let timeout = to_duration(leaf.request.options.timeout);
+        let max_cost = match has_cost_limit {
+            true => MAX_FIRST_SLICE_COST.min(timeout / FIRST_SLICES_PER_TIMEOUT),
+            false => Duration::MAX,
+        };
+        let Some(reply) = run_within_cost(max_cost, read) else {
+            leaf.drop_selections(|selection| selection.key.filter_hash.is_none());
+            leaf.has_costly_scan.store(true, Relaxed);
+            self.slicer = None;
+            return self.read_slice(leaf);
+        };
+        let reply = reply?;
         leaf.check_cancellation()?;
         if self.slicing == Slicing::Growing {
             self.merger.reply = Reply::default();

@@ -3,10 +3,11 @@
 use super::link_state::{
     BYTES_PER_ID, LinkMemory, MAX_NODE_IDS, ReservedIds, UNCHARGED_ID_COUNT, get_charged_bytes,
 };
-use super::{Leaf, NodeCall};
+use super::{Leaf, NodeCall, SelectionKey};
 use insitu_join::links::{KeylessCollector, LinkGraph, SortedIds};
 use insitu_memory::{Purpose, Reservation};
 use insitu_model::coverage::GapReason;
+use insitu_protocol::runtime::to_duration;
 use parking_lot::Mutex;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -17,6 +18,9 @@ const LINK_SCAN_BYTES: u64 = 45_000_000;
 const MAX_OVERTAKING_IDS: usize = 1 << 15;
 /// A query waits for at most this part of the budget, since narrow ones may always hold some of it.
 const MAX_AWAITED_PERCENT: u64 = 88;
+/// Without a coordinator that orders the waits, two queries may each hold the memory of a node that the other waits for.
+/// So a wait ends after the timeout divided by this.
+const UNORDERED_WAITS_PER_TIMEOUT: u32 = 4;
 
 /// The limit on the IDs of `tuple_count` tuples. An event with several IDs may have been counted as one tuple.
 fn get_max_id_count(tuple_count: u64) -> usize {
@@ -37,15 +41,45 @@ impl NodeCall {
             Ok(())
         })
         .await?;
+        self.reserve_id_memory(id_count as usize, max_wait).await;
+        Ok(())
+    }
+
+    /// Waits for the memory that the IDs of the selection `key` may need, in a fleet whose coordinator cannot request that.
+    pub async fn wait_for_link_memory(&self, key: SelectionKey) {
+        let leaf = &self.session.leaf;
+        let Some(selection) = leaf.find_latest_selection(key) else {
+            return;
+        };
+        let id_count = get_max_id_count(selection.tuple_count);
+        let reserve = || async {
+            drop(leaf.links.awaited_memory.lock().take());
+            let drop_links = |leaf: &Leaf| {
+                leaf.drop_large_links();
+                Ok(())
+            };
+            let budget = self.session.resources.get_budget(Purpose::Links);
+            let byte_count = get_charged_bytes(id_count * BYTES_PER_ID);
+            if budget.has_waiters() || budget.try_reserve(byte_count).is_none() {
+                _ = leaf.call_store(drop_links).await;
+            }
+            let max_wait = to_duration(leaf.request.options.timeout) / UNORDERED_WAITS_PER_TIMEOUT;
+            self.reserve_id_memory(id_count, max_wait).await;
+        };
+        if selection.keyless.get().is_none() && id_count > MAX_OVERTAKING_IDS {
+            selection.memory_wait.get_or_init(reserve).await;
+        }
+    }
+
+    async fn reserve_id_memory(&self, id_count: usize, max_wait: Duration) {
         let budget = self.session.resources.get_budget(Purpose::Links);
-        let byte_count = get_charged_bytes(MAX_NODE_IDS.min(id_count as usize) * BYTES_PER_ID)
+        let byte_count = get_charged_bytes(MAX_NODE_IDS.min(id_count) * BYTES_PER_ID)
             .min(budget.get_capacity() / 100 * MAX_AWAITED_PERCENT);
         if byte_count > 0 {
             let reserve = budget.reserve_in_order(self.session.get_rank(), byte_count);
             let reservation = timeout(max_wait, reserve).await.ok().and_then(Result::ok);
-            *leaf.links.awaited_memory.lock() = reservation;
+            *self.session.leaf.links.awaited_memory.lock() = reservation;
         }
-        Ok(())
     }
 
     /// Waits for the memory to read all pairs of a window.

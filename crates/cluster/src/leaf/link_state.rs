@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// With one link.
-pub(super) const BYTES_PER_ID: usize = SortedIds::BYTES_PER_ID + LinkGraph::MAX_BYTES_PER_LINK;
+pub(crate) const BYTES_PER_ID: usize = SortedIds::BYTES_PER_ID + LinkGraph::MAX_BYTES_PER_LINK;
 /// This many are not charged, so that a broad query cannot make a narrow one fail.
 pub(super) const UNCHARGED_ID_COUNT: usize = 2_048;
 /// The most IDs that a node links for one selection.

@@ -46,7 +46,7 @@ mod trace_lines;
 
 pub(crate) use call::{NodeCall, Notification};
 pub(crate) use encoding::Presence;
-pub(crate) use link_state::{MAX_COORDINATOR_IDS, MAX_NODE_IDS};
+pub(crate) use link_state::{BYTES_PER_ID, MAX_COORDINATOR_IDS, MAX_NODE_IDS};
 pub(crate) use links::IdPartition;
 pub(crate) use operator::{Operator, OutputSize, ReplyMerger, encode_task};
 pub(crate) use partition_scan::PartitionScan;
@@ -112,6 +112,8 @@ pub(crate) struct Leaf {
     first_round: OnceLock<Arc<scan_state::FirstRound>>,
     /// See [`Operator::allows_provisional_reply`].
     pub has_provisional_reply: AtomicBool,
+    /// A slice that relied on the index has exceeded its cost limit, so all scans charge the full cost for each byte.
+    has_costly_scan: AtomicBool,
     /// The scan that replaces such a reply.
     exact_first_round: OnceLock<Arc<scan_state::FirstRound>>,
     /// Oldest first.
@@ -182,6 +184,7 @@ impl Leaf {
             reported_bytes: Mutex::default(),
             first_round: OnceLock::new(),
             has_provisional_reply: AtomicBool::new(false),
+            has_costly_scan: AtomicBool::new(false),
             exact_first_round: OnceLock::new(),
             selections: Mutex::default(),
             has_candidates: AtomicBool::new(false),

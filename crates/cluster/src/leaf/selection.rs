@@ -67,6 +67,8 @@ pub(crate) struct Selection {
     pub(super) graph: Option<Arc<ReservedGraph>>,
     pub(super) filter: Option<(StepMask, IdFilter)>,
     pub(super) keyless: OnceLock<ReservedIds>,
+    /// See [`super::NodeCall::wait_for_link_memory`].
+    pub(super) memory_wait: tokio::sync::OnceCell<()>,
     pub step_counts: Vec<u64>,
     /// An upper bound.
     pub tuple_count: u64,

@@ -104,6 +104,7 @@ impl Leaf {
                 .map(|id| self.get_link_graph(id, range))
                 .transpose()?,
             keyless: OnceLock::new(),
+            memory_wait: Default::default(),
             filter: filter.map(decode_filter).transpose()?,
             step_counts: Vec::new(),
             tuple_count: 0,

@@ -50,6 +50,10 @@ impl TraceSet {
         }
     }
 
+    pub fn count_traces(&self) -> usize {
+        self.fingerprints.len() / size_of::<u64>()
+    }
+
     pub fn list_fingerprints(&self) -> Vec<u64> {
         let (arrays, _) = self.fingerprints.as_chunks();
         arrays.iter().copied().map(u64::from_le_bytes).collect()
@@ -164,11 +168,11 @@ impl Leaf {
             scans = self.get_step_scans(traces.since, range);
             self.add_candidate_scan(&mut scans, range);
         }
-        let trace_count = traces.fingerprints.len() / size_of::<u64>();
+        let trace_count = traces.count_traces();
         let byte_count = (trace_count * BYTES_PER_TRACE + members.len() * BYTES_PER_MEMBER) as u64;
         let budget = self.resources.get_budget(Purpose::ScanAggregate);
         let reservation = (byte_count > MAX_UNRESERVED_BYTES)
-            .then(|| budget.reserve_blocking(byte_count, &self.work));
+            .then(|| budget.reserve_short_first(byte_count, &self.work));
         // The query has been cancelled.
         if let Some(None) = reservation {
             return;

@@ -5,14 +5,18 @@ use super::read_spans::ReadSpans;
 use crate::leaf::{NodeCall, Operator, OutputSize, OwnerOutput, Reply, Senders};
 use crate::session::Session;
 use insitu_join::outlines::{OutlineRequest, OutlineResults, evaluate_outlines};
+use insitu_memory::{Rank, Reservation};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
-use insitu_protocol::runtime::{JobKind, run_blocking};
+use insitu_protocol::runtime::{JobKind, run_blocking, to_duration};
 use insitu_protocol::timelines::Matcher;
+use insitu_protocol::timeouts::YOUNG_QUERY_AGE;
 use insitu_protocol::{Block, NodeIndex, tag_struct};
 use insitu_trust::{Inventory, Node};
 use std::sync::Arc;
 
+/// Before the size of an outline is known. A page has room for 200 events each.
+pub(crate) const FIRST_PAGE_TRACES: usize = 2_000;
 /// About 2,500 events, which take a millisecond.
 const MIN_THREAD_BYTES: u64 = 48 << 10;
 
@@ -66,7 +70,7 @@ impl<const IS_AFTER_COUNT: bool> Operator for EvaluateSpans<IS_AFTER_COUNT> {
 
     async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
         let session = &call.session;
-        let _reservation = session.reserve_memory(self.read.get_memory()).await?;
+        let _reservation = self.read.reserve_page(session).await?;
         let may_skip_lost_nodes = self.senders.may_skip_lost_nodes;
         let (reply, mut output) = call
             .pull(self.read.clone(), self.senders, self.read.get_memory())
@@ -85,8 +89,29 @@ impl<const IS_AFTER_COUNT: bool> Operator for EvaluateSpans<IS_AFTER_COUNT> {
 
 impl<const IS_AFTER_COUNT: bool> ReadSpans<IS_AFTER_COUNT> {
     /// For the frames, and their index by trace.
-    pub fn get_memory(&self) -> u64 {
+    fn get_memory(&self) -> u64 {
         self.max_bytes.saturating_mul(2)
+    }
+
+    /// Waits for the memory to evaluate this page. A round may take half of its query's timeout, so all but the first
+    /// pages of a query take turns in a part of that memory, and leave the rest to other queries.
+    pub async fn reserve_page(
+        &self,
+        session: &Session,
+    ) -> Result<(Reservation, Option<Reservation>), GapReason> {
+        let now = session.resources.runtime.get_time();
+        let age = to_duration(now.saturating_sub(session.start.parameters.started));
+        let mut permit = None;
+        if age >= YOUNG_QUERY_AGE || self.traces.count_traces() > FIRST_PAGE_TRACES {
+            let rank = Rank {
+                user_share: 0,
+                started: now,
+                ..session.get_rank()
+            };
+            let span_pages = &session.resources.admission.span_pages;
+            permit = Some(span_pages.reserve_at_most(rank, self.get_memory()).await?);
+        }
+        Ok((session.reserve_memory(self.get_memory()).await?, permit))
     }
 }
 

@@ -1,5 +1,6 @@
 //! Lists the IDs of the selected tuples that lack the key.
 
+use super::reserve_link_memory::LINK_MEMORY_LEVEL;
 use crate::leaf::{
     IdPartition, Leaf, NodeCall, Operator, OutputSize, Reply, Selection, SelectionKey,
 };
@@ -80,6 +81,10 @@ impl Operator for ListKeylessIds {
             let ids = operator.list_ids(leaf, &*leaf.get_selection(key, range)?);
             Ok(Vec::from_iter(ids).into())
         };
+        // The owners' pulls come after the coordinator's call, which collects the IDs.
+        if call.feature_level < LINK_MEMORY_LEVEL && self.partition == IdPartition::ALL {
+            call.wait_for_link_memory(key).await;
+        }
         call.read_store(self, list_ids).await
     }
 

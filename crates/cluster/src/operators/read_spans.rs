@@ -4,6 +4,7 @@ use crate::leaf::{Leaf, MemberList, NodeCall, Operator, OutputSize, Reply, Trace
 use foldhash::HashMap;
 use insitu_join::links::Member;
 use insitu_join::outlines::OutlineWriter;
+use insitu_memory::Rank;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_protocol::{Block, Frame, FrameKind, tag_struct};
@@ -12,10 +13,15 @@ use insitu_trust::{Inventory, Node};
 use std::cell::RefCell;
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 use thread_local::ThreadLocal;
+use tokio::time::timeout;
 
 /// A thread adds its bytes to those of the node in steps of this many.
 const UNCOUNTED_BYTES: u64 = 16 << 10;
+const MIN_RESERVED_REPLY_BYTES: u64 = 256 << 10;
+/// The replies for a paused owner hold their memory, so a reply is sent without a reservation after this.
+const REPLY_MEMORY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// With `IS_AFTER_COUNT`, the matches are already counted, so a gap is one of the fetch.
 #[derive(Clone)]
@@ -48,7 +54,20 @@ impl<const IS_AFTER_COUNT: bool> Operator for ReadSpans<IS_AFTER_COUNT> {
 
     async fn run(self, call: NodeCall, members: MemberList) -> Result<Block, GapReason> {
         let read = move |operator: &Self, leaf: &Leaf, range| operator.read(&members, leaf, range);
-        call.read_store(self, read).await
+        let session = &call.session;
+        // Each query has up to 16 owners. Their reads take turns, after those of the queries that have cost little so far.
+        let rank = Rank {
+            user_share: session.leaf.work.is_long().into(),
+            started: session.resources.runtime.get_time(),
+            ..session.get_rank()
+        };
+        let span_reads = &session.resources.admission.span_reads;
+        let _permit = span_reads.reserve_at_most(rank, self.max_bytes).await?;
+        let block = call.read_store(self, read).await?;
+        if let byte_count @ MIN_RESERVED_REPLY_BYTES.. = block.get_size_bytes() as u64 {
+            _ = timeout(REPLY_MEMORY_TIMEOUT, call.reserve_reply_memory(byte_count)).await;
+        }
+        Ok(block)
     }
 
     fn merge(&self, reply: &mut Reply<u64>, other: u64, _: &[Node]) {

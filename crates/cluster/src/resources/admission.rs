@@ -18,6 +18,10 @@ pub(crate) struct Admission {
     pub partition_scans: Budget,
     /// In bytes, for the frames of all queries together that [`Purpose::Frame`] has no room for.
     pub excess_frames: Budget,
+    /// In bytes: the part of [`Purpose::Join`] that the pages of span queries may hold, each for a whole round.
+    pub span_pages: Budget,
+    /// In bytes, for the outlines that this node is reading for all owners together.
+    pub span_reads: Budget,
     /// One unit for each query that this node coordinates, and keeps although its client does not read.
     paused_clients: Budget,
     memory: Arc<MemoryPool>,
@@ -29,6 +33,8 @@ impl Admission {
             scans: Budget::create_semaphore(0, 0),
             partition_scans: Budget::create_semaphore(MAX_PARTITION_SCANS, usize::MAX),
             excess_frames: Budget::create_semaphore(0, 0),
+            span_pages: Budget::create_semaphore(0, 0),
+            span_reads: Budget::create_semaphore(0, 0),
             paused_clients: Budget::create_semaphore(MAX_PAUSED_CLIENTS, 0),
             memory,
         };
@@ -41,6 +47,8 @@ impl Admission {
         self.memory.set_limit(limits.query_memory_bytes);
         let join_bytes = self.memory.get_budget(Purpose::Join).get_capacity();
         self.excess_frames.resize_semaphore(join_bytes / 4, 0);
+        (self.span_pages).resize_semaphore(join_bytes / 3 * 2, usize::MAX);
+        (self.span_reads).resize_semaphore(join_bytes / 8 * 3, usize::MAX);
         self.scans.resize_semaphore(
             limits.max_running_scans.max(1) as u64,
             limits.max_queries.saturating_mul(WAITING_SCANS_PER_QUERY),
@@ -58,7 +66,8 @@ impl Admission {
     pub async fn wait_until_blocking(&self, query_id: u64) {
         let purposes = [Purpose::Join, Purpose::Links, Purpose::Merge];
         let budgets = purposes.map(|purpose| self.memory.get_budget(purpose));
-        while !budgets.iter().any(|budget| budget.is_blocking(query_id)) {
+        while !(budgets.iter().chain([&self.span_pages])).any(|budget| budget.is_blocking(query_id))
+        {
             tokio::time::sleep(MAX_POLL_PERIOD).await;
         }
     }

@@ -263,3 +263,60 @@ fn ranking_of_too_many_groups_is_complete_only_if_it_is_exact() {
         }
     });
 }
+
+#[test]
+fn ranking_goes_on_after_one_slow_scan() {
+    for slow_second in [3, 4] {
+        simulate(async {
+            let fleet = &Fleet::start(1, 2, 30_000).await;
+            let set_latency = |seconds| fleet.slow_down_scans(1, Duration::from_secs(seconds));
+            let mut request = build_large_request();
+            if let Operation::Stats { aggregate, .. } = &mut request.operation {
+                aggregate.top = Some(3);
+            }
+            request.options.timeout = 60 * SECOND;
+            set_latency(1);
+            let slow_down_once = async {
+                sleep(Duration::from_millis(1_000 * slow_second + 500)).await;
+                set_latency(15);
+                sleep(Duration::from_secs(2)).await;
+                set_latency(1);
+            };
+            let (answer, ()) = join(fleet.run_query(0, &request), slow_down_once).await;
+            assert_eq!(answer.summary.status, Status::Complete, "{slow_second}");
+        });
+    }
+}
+
+#[test]
+fn series_past_the_size_limit_is_exact_or_marked() {
+    const EVENT_COUNT: u32 = 150_000;
+    const STEP: i64 = SECOND / 50;
+    simulate(async {
+        let build_event = |trace: u32| Event {
+            time: WINDOW.since + i64::from(trace) * STEP,
+            trace,
+            word: "ok",
+        };
+        let events = vec![(0..EVENT_COUNT).map(build_event).collect()];
+        let fleet = (Fleet::new(1, events, Limits::default()).start_agents()).await;
+        let operation = Operation::Stats {
+            filter: "*".into(),
+            aggregate: AggregateSpec {
+                step: Some(STEP),
+                ..AggregateSpec::default()
+            },
+        };
+        let mut request = build_request(operation, Some(100));
+        fleet.slow_down_scans(0, Duration::from_secs(1));
+        for (seconds, expected_status) in [(60, Status::Complete), (2, Status::Truncated)] {
+            request.options.timeout = seconds * SECOND;
+            let answer = fleet.run_query(0, &request).await;
+            assert_eq!(answer.summary.status, expected_status);
+            let is_exact = |it: &&Record| matches!(it, Record::Row(row) if !row.is_partial);
+            let expected_count = u32::from(expected_status == Status::Complete) * EVENT_COUNT;
+            let exact_count = answer.records.iter().filter(is_exact).count();
+            assert_eq!(exact_count as u32, expected_count);
+        }
+    });
+}

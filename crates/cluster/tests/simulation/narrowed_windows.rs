@@ -90,6 +90,8 @@ async fn check_range(fleet: &Fleet, request: &Request, answer: &Answer) -> Micro
     let rerun = fleet.run_query(0, &rerun_request).await;
     assert_eq!(rerun.summary.status, Status::Complete);
     assert_eq!(summary.count.total, rerun.summary.count.total, "{context}");
+    let certain_counts = [summary, &rerun.summary].map(|it| it.count.certain);
+    assert_eq!(certain_counts[0], certain_counts[1], "{context}");
     assert_eq!(list_trace_ids(answer), list_trace_ids(&rerun), "{context}");
     since
 }

@@ -153,8 +153,12 @@ fn describe_count(terminal: &Terminal, request: &Request, summary: &Summary) -> 
                     format_quantity(summary.returned, noun)
                 )
             } else if request.options.is_reversed {
+                let order = match request.options.sorts_by_duration {
+                    true => "fastest",
+                    false => "oldest",
+                };
                 format!(
-                    "showing the oldest {} of {total}",
+                    "showing the {order} {} of {total}",
                     format_count(summary.returned)
                 )
             } else {

@@ -14,6 +14,7 @@ use insitu_memory::LargeAggregatePermit;
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
 use insitu_query::filter::Filter;
 use insitu_query::time::Window;
+use insitu_scheduler::is_cost_exceeded;
 use value_counts::ValueCounts;
 
 impl NodeSnapshot {
@@ -65,7 +66,7 @@ impl NodeSnapshot {
             values,
             reservation: None,
         });
-        if permit.is_refused() {
+        if permit.is_refused() || is_cost_exceeded() {
             return Aggregate::default();
         }
         count.values.finish_counting(&self.shared.pool);

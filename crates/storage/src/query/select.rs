@@ -26,9 +26,11 @@ use insitu_model::store::{StepScan, Tuple};
 use insitu_query::filter::Filter;
 use insitu_query::ids::{IdKinds, KEY_RANK, RankMask};
 use insitu_query::time::Window;
+use insitu_scheduler::{is_cost_exceeded, try_charge_cost};
 use std::borrow::Cow;
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 /// The number of segments whose postings are in memory at a time.
 const MAX_PLANNED_SEGMENTS: usize = 8;
@@ -144,6 +146,9 @@ impl NodeSnapshot {
         selection: &Selection<'_>,
         sink: &dyn Sink,
     ) {
+        if sink.has_cost_limit() && is_cost_exceeded() {
+            return;
+        }
         let window = selection.get_window();
         let predicates = Predicates::new(selection, self.shared.fingerprint_seed);
         let segments: Vec<&SegmentUse> = segments
@@ -239,13 +244,11 @@ impl NodeSnapshot {
             run_group(first)?;
             rest = others;
         }
-        self.shared.pool.run(
-            rest,
-            rest.iter()
-                .map(|(_, group)| group.estimate_cost(sink))
-                .sum(),
-            run_group,
-        )
+        let cost = (rest.iter().map(|(_, group)| group.estimate_cost(sink))).sum();
+        if sink.has_cost_limit() && !try_charge_cost(Duration::from_nanos(cost)) {
+            return ControlFlow::Break(());
+        }
+        self.shared.pool.run(rest, cost, run_group)
     }
 
     pub(super) fn select_by_scan(

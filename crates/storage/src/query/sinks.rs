@@ -104,6 +104,10 @@ impl<'a> CountSink<'a> {
 }
 
 impl Sink for CountSink<'_> {
+    fn has_cost_limit(&self) -> bool {
+        true
+    }
+
     fn accept(&self, file: &LogFile, batch: &mut Batch) -> ControlFlow<()> {
         visit_runs(file, batch, |run| self.add_run(run))
     }
@@ -161,6 +165,10 @@ pub struct TupleSink<'a> {
 }
 
 impl Sink for TupleSink<'_> {
+    fn has_cost_limit(&self) -> bool {
+        true
+    }
+
     fn accept(&self, file: &LogFile, batch: &mut Batch) -> ControlFlow<()> {
         visit_runs(file, batch, |run| (self.emit)(run))
     }
@@ -293,6 +301,10 @@ impl<'a> NewestSink<'a> {
 }
 
 impl Sink for NewestSink<'_> {
+    fn has_cost_limit(&self) -> bool {
+        true
+    }
+
     fn accept(&self, file: &LogFile, batch: &mut Batch) -> ControlFlow<()> {
         self.count
             .fetch_add(batch.tuples.len() as u64, Ordering::Relaxed);
@@ -403,6 +415,10 @@ impl<'a> AggregateSink<'a> {
 }
 
 impl Sink for AggregateSink<'_> {
+    fn has_cost_limit(&self) -> bool {
+        true
+    }
+
     fn accept(&self, _file: &LogFile, batch: &mut Batch) -> ControlFlow<()> {
         self.limit_value_counts();
         if self.permit.is_refused() {

@@ -4,7 +4,7 @@ use super::lines::accept_line_counts;
 use super::top_groups::find_top_groups;
 use crate::engine::pass::Pass;
 use crate::operators::aggregate::AggregateLines;
-use insitu_model::aggregate::{Aggregate, AggregateSpec, CAPPED_REASON, Row};
+use insitu_model::aggregate::{Aggregate, AggregateSpec, CAPPED_REASON, GroupBy, Row};
 use insitu_model::coverage::{Coverage, GapReason};
 use insitu_model::record::Record;
 use insitu_protocol::runtime::{JobKind, run_blocking};
@@ -39,7 +39,7 @@ pub(super) async fn aggregate_lines(pass: &mut Pass<'_>, spec: &AggregateSpec) {
     }
     // An early revision does not wait for further scans.
     if aggregate.is_capped()
-        && (spec.top.is_some() || spec.distinct.is_some())
+        && (spec.top.is_some() || spec.distinct.is_some() || spec.by == GroupBy::Nothing)
         && pass.manifest.list_pending_nodes().is_empty()
         && let Some(top_groups) = find_top_groups(pass, &aggregate, contenders, spec).await
     {
@@ -50,7 +50,7 @@ pub(super) async fn aggregate_lines(pass: &mut Pass<'_>, spec: &AggregateSpec) {
         _ => aggregate.cells.len(),
     };
     if pass.reserve_aggregate(aggregate.get_size_bytes(), row_count * ROW_BYTES) {
-        emit_rows(pass, aggregate, spec).await;
+        emit_rows(pass, aggregate, spec, false).await;
     }
 }
 
@@ -100,7 +100,15 @@ fn build_row_coverage(pass: &Pass<'_>) -> Coverage {
     coverage
 }
 
-pub(super) async fn emit_rows(pass: &mut Pass<'_>, aggregate: Aggregate, spec: &AggregateSpec) {
+/// With `lacks_matches`, `aggregate` lacks some of the counted matches, of any time.
+pub(super) async fn emit_rows(
+    pass: &mut Pass<'_>,
+    aggregate: Aggregate,
+    spec: &AggregateSpec,
+    lacks_matches: bool,
+) {
+    // An evicted cell looks like an empty bucket, or like one with fewer events.
+    let lacks_matches = lacks_matches || (aggregate.is_capped() && spec.step.is_some());
     // A join is too costly to repeat for the memory of its rows.
     (pass.aggregate_memory).grow_if_possible(aggregate.get_size_bytes());
     if aggregate.is_capped() {
@@ -122,7 +130,8 @@ pub(super) async fn emit_rows(pass: &mut Pass<'_>, aggregate: Aggregate, spec: &
         Ok((mut rows, notice)) => {
             // A limit has dropped matches of an unknown time.
             let is_cut = !pass.summary.count.exact && pass.summary.truncation.is_some();
-            rows.iter_mut().for_each(|row| row.is_partial |= is_cut);
+            rows.iter_mut()
+                .for_each(|row| row.is_partial |= is_cut || lacks_matches);
             pass.summary.notices.extend(notice);
             if (rows.iter().flat_map(|row| &row.value)).any(|value| value.may_have_saturated()) {
                 pass.truncate(

@@ -122,6 +122,8 @@ pub(super) fn add_estimate(pass: &mut Pass<'_>) {
     pass.summary.count.estimate = estimate;
     if let (Some(_), count @ 1..) = (estimate, early_revisions.unsampled_node_count) {
         let notice = format!("the estimate lacks the logs of {count} nodes that sent no sample");
-        pass.summary.notices.push(notice);
+        if !pass.summary.notices.contains(&notice) {
+            pass.summary.notices.push(notice);
+        }
     }
 }

@@ -1,8 +1,11 @@
 //! Groups the matches of `traces --by first_error.FIELD` whose errors alone do not show which one is first.
 
-use super::joins::build_matcher;
+use super::growing_ranges::{JoinState, wait_for_late_join};
+use super::joins::{build_matcher, join_selections};
 use super::members::{Members, find_members};
+use super::selections::select_again;
 use super::span_pages::{SpanPages, report_undecided_times};
+use super::traces::{Joined, finish_count};
 use crate::engine::pass::Pass;
 use crate::leaf::TraceSet;
 use crate::operators::read_outlines::{OutlineEvent, ReadOutlines};
@@ -11,62 +14,178 @@ use foldhash::HashMap;
 use insitu_join::links::LinkGraph;
 use insitu_join::{Clocks, JoinResult};
 use insitu_memory::Purpose;
-use insitu_model::aggregate::AggregateSpec;
+use insitu_model::aggregate::{Aggregate, AggregateSpec};
 use insitu_model::coverage::GapReason;
 use insitu_model::record::Line;
 use insitu_model::timeline::stitch_outline;
 use insitu_protocol::CALLS_LEVEL;
-use insitu_protocol::runtime::{JobKind, run_blocking};
+use insitu_protocol::runtime::{JobKind, run_blocking, run_until};
+use insitu_protocol::timeouts::LATE_JOIN_TIMEOUT;
+use insitu_query::Micros;
 use std::cmp::Reverse;
 use std::ops::Range;
+use tokio::time::Instant;
 
 /// The value of a trace's first error.
 type Group = Option<Box<[u8]>>;
 
+/// The reads stop when the remaining time is this many times what a join of the finished range is expected to take.
+const REPETITION_SAFETY_FACTOR: f64 = 2.0;
 /// The following are for [`stitch_lines`].
 const TRACES_PER_PAGE: usize = 2_000;
 const EVENTS_PER_ROUND: u64 = 200_000;
 /// On the coordinator.
 const BYTES_PER_EVENT: u64 = 250;
 
-/// Moves the ungrouped matches of `result` to its aggregate, the newest first.
+/// A trace's fingerprint and match time.
+type Match = (u64, Micros);
+
+/// Moves the ungrouped matches of `joined` to its aggregate, the newest first. If the time does not suffice, it replaces
+/// `joined` with the join of the range that is finished. Returns whether the aggregate has all counted matches.
 pub(super) async fn group_by_timelines(
     pass: &mut Pass<'_>,
-    result: &mut JoinResult,
+    joined: &mut Joined,
     spec: &AggregateSpec,
-    graph: &LinkGraph,
-) {
-    let mut matches = std::mem::take(&mut result.ungrouped);
+) -> bool {
+    let matches = take_ungrouped(&mut joined.page.result);
     if matches.is_empty() {
-        return;
+        return true;
     }
-    matches.sort_unstable_by_key(|&(fingerprint, time)| Reverse((time, fingerprint)));
-    let mut pages = SpanPages::new(pass, matches.len(), pass.request.window.since, graph, 1);
-    let mut rest = &matches[..];
-    while !rest.is_empty() && (rest.len() == matches.len() || pass.may_start_page()) {
-        let traces = rest.iter().map(|(fingerprint, _)| *fingerprint);
-        let groups = match pass.manifest.get_feature_level() >= CALLS_LEVEL {
-            true => evaluate_outlines(pass, &mut pages, traces, graph).await,
-            false => stitch_lines(pass, traces, graph).await,
-        };
-        let groups = match groups {
-            Ok(groups) => groups,
-            Err(reason) => return pass.truncate_for(reason),
-        };
-        for ((_, time), group) in rest.iter().zip(&groups) {
-            (result.aggregate).add(spec, *time, &[group.as_deref()], 1, None);
+    let mut aggregate = Aggregate::default();
+    let (read_count, mut limit) = read_groups(pass, joined, &matches, spec, &mut aggregate).await;
+    if let (Some(GapReason::Deadline), 1..) = (limit, read_count) {
+        let (read, unread) = matches.split_at(read_count);
+        if let Some(new_matches) = join_finished_range(pass, joined, read, unread[0].1 + 1).await {
+            limit = read_groups(pass, joined, &new_matches, spec, &mut aggregate)
+                .await
+                .1;
         }
-        rest = &rest[groups.len()..];
     }
+    joined.page.result.aggregate.merge(aggregate);
+    let total = pass.summary.count.total;
+    let missing_count = total.saturating_sub(joined.page.result.aggregate.get_total());
+    limit
+        .into_iter()
+        .for_each(|reason| pass.truncate_for(reason));
     if pass.manifest.has_fetch_gaps() {
         pass.truncate("a node or a log was lost after the count, so some first errors are chosen without its events");
     }
-    let total = pass.summary.count.total;
-    if let missing_count @ 1.. = total.saturating_sub(result.aggregate.get_total()) {
-        pass.truncate(format!(
+    if missing_count > 0 {
+        let cause = format!(
             "the first errors of {missing_count} matches were not read, so the rows lack them; narrow the window"
-        ));
+        );
+        match pass.summary.truncation {
+            Some(_) => pass.summary.notices.push(cause),
+            None => pass.truncate(cause),
+        }
     }
+    missing_count == 0
+}
+
+/// The newest first.
+fn take_ungrouped(result: &mut JoinResult) -> Vec<Match> {
+    let mut matches = std::mem::take(&mut result.ungrouped);
+    matches.sort_unstable_by_key(|&(fingerprint, time)| Reverse((time, fingerprint)));
+    matches
+}
+
+/// Adds a prefix of `matches` to `aggregate`, with all ties of its match times. Returns its length, and why it is not all.
+async fn read_groups(
+    pass: &mut Pass<'_>,
+    joined: &Joined,
+    matches: &[Match],
+    spec: &AggregateSpec,
+    aggregate: &mut Aggregate,
+) -> (usize, Option<GapReason>) {
+    let (graph, started) = (&joined.selections.links.graph, Instant::now());
+    let mut pages = SpanPages::new(pass, matches.len(), pass.request.window.since, graph, 1);
+    // `groups` are those of the matches from `added_count` on.
+    let (mut added_count, mut groups) = (0, Vec::new());
+    while let read_count = added_count + groups.len()
+        && read_count < matches.len()
+    {
+        if read_count > 0 && (pass.request.options.limit.is_some() || pass.context.is_due()) {
+            let share = read_count as f64 / matches.len() as f64;
+            let needed_duration = started.elapsed().mul_f64(1.0 / share - 1.0);
+            let repetition_duration = joined.duration.mul_f64(share * REPETITION_SAFETY_FACTOR);
+            if pass.context.get_remaining_time() <= needed_duration.min(repetition_duration) {
+                return (added_count, Some(GapReason::Deadline));
+            }
+        }
+        let traces = matches[read_count..].iter().map(|entry| entry.0);
+        let (state, loss_count) = (JoinState::capture(pass), pass.manifest.list_losses().len());
+        let result = match pass.manifest.get_feature_level() >= CALLS_LEVEL {
+            true => evaluate_outlines(pass, &mut pages, traces, graph).await,
+            false => stitch_lines(pass, traces, graph).await,
+        };
+        // Without the nodes that the deadline has cut, the round would blame other services.
+        let is_cut = pass.manifest.list_losses().len() > loss_count || result.is_err();
+        if pass.context.is_due() && is_cut {
+            state.restore(pass);
+            return (added_count, Some(GapReason::Deadline));
+        }
+        match result {
+            Ok(round) if round.is_empty() && pass.context.is_due() => {
+                return (added_count, Some(GapReason::Deadline));
+            }
+            Ok(round) => groups.extend(round),
+            Err(reason) => return (added_count, Some(reason)),
+        }
+        let end = matches
+            .get(added_count + groups.len())
+            .map_or(matches.len(), |next| {
+                matches.partition_point(|entry| entry.1 > next.1)
+            });
+        for (group, (_, time)) in groups
+            .drain(..end - added_count)
+            .zip(&matches[added_count..])
+        {
+            aggregate.add(spec, *time, &[group.as_deref()], 1, None);
+        }
+        added_count = end;
+    }
+    (added_count, None)
+}
+
+/// Replaces `joined` with the join from `since` on, and returns its ungrouped matches that are not among `read`. Changes
+/// nothing and returns `None` if that join loses a node, or lacks one of `read`.
+async fn join_finished_range(
+    pass: &mut Pass<'_>,
+    joined: &mut Joined,
+    read: &[Match],
+    since: Micros,
+) -> Option<Vec<Match>> {
+    let (context, pattern) = (pass.context, pass.session.leaf.statement.get_pattern()?);
+    let (state, loss_count) = (JoinState::capture(pass), pass.manifest.list_losses().len());
+    pass.manifest.move_since(since);
+    // The next join waits for memory of that purpose.
+    joined.page._reservation = None;
+    let join = Box::pin(async {
+        let selections = select_again(pass, pattern, since).await;
+        selections.links.excess_factor.is_none().then_some(())?;
+        Some(join_selections(pass, pattern, selections).await)
+    });
+    let result = run_until(join, wait_for_late_join(context, LATE_JOIN_TIMEOUT)).await;
+    if let Some((selections, mut page)) = result.flatten()
+        && !page.has_failed_partition
+        && pass.manifest.list_losses().len() == loss_count
+        && !pass.manifest.has_lost_counted_node()
+    {
+        let mut matches = take_ungrouped(&mut page.result);
+        let match_count = matches.len();
+        let get_order = |&(fingerprint, time): &Match| Reverse((time, fingerprint));
+        matches.retain(|entry| {
+            read.binary_search_by_key(&get_order(entry), get_order)
+                .is_err()
+        });
+        if match_count - matches.len() == read.len() {
+            pass.truncate_for(GapReason::Deadline);
+            *joined = finish_count(pass, pattern, selections, page);
+            return Some(matches);
+        }
+    }
+    state.restore(pass);
+    None
 }
 
 /// The groups of a prefix of `traces`.

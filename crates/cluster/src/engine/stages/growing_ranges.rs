@@ -193,8 +193,10 @@ pub(super) async fn join_longest_range(
             return Some(attempt.accept(pass, None));
         }
         if context.plan.stage == Stage::BuildGraph {
+            // `share` includes the tuples of the lookback, which may be many times as long as the range.
+            let match_share = range.map_or(share, |range| range.share.min(share));
             let trace_count =
-                attempt.joined.1.result.match_counts.iter().sum::<u64>() as f64 / share;
+                attempt.joined.1.result.match_counts.iter().sum::<u64>() as f64 / match_share;
             ranges = &ranges
                 [..ranges.partition_point(|it| is_cheaper_than_graph(trace_count, it.share))];
         }

@@ -6,11 +6,12 @@
 
 use super::selections::Selections;
 use crate::engine::pass::Pass;
-use crate::leaf::{IdPartition, MAX_COORDINATOR_IDS, MAX_NODE_IDS, Operator};
+use crate::leaf::{BYTES_PER_ID, IdPartition, MAX_COORDINATOR_IDS, MAX_NODE_IDS, Operator};
 use crate::operators::add_links::AddLinks;
 use crate::operators::list_keyless_ids::{KeylessIds, ListKeylessIds};
 use crate::operators::reserve_link_memory::{LINK_MEMORY_LEVEL, ReserveLinkMemory};
 use crate::operators::select_tuples::SelectTuples;
+use insitu_join::links::LinkGraph;
 use insitu_protocol::{NodeIndex, decode};
 use insitu_query::Micros;
 use insitu_query::ids::RankMask;
@@ -20,6 +21,11 @@ impl KeylessIds {
     /// Whether the node could list its IDs, or more of them, with more memory.
     pub(super) fn lacks_memory(&self) -> bool {
         self.count > self.max_count && self.max_count < MAX_NODE_IDS as u64
+    }
+
+    /// The links that fit the memory of `max_count` IDs, if the node keeps no ID.
+    pub(super) fn get_max_link_count(&self) -> u64 {
+        self.max_count * BYTES_PER_ID as u64 / LinkGraph::MAX_BYTES_PER_LINK as u64
     }
 }
 

@@ -104,7 +104,8 @@ pub(super) async fn link_tuples(
     let mut lists = count_ids(pass, selections, child_ranks).await;
     let sum_ids = |lists: &[KeylessIds]| lists.iter().map(|list| list.count).sum();
     let can_read_source = selections.can_read_steps(source_steps);
-    if !(can_read_source && is_source_rare(source_count, sum_ids(&lists))) {
+    let has_waited = !(can_read_source && is_source_rare(source_count, sum_ids(&lists)));
+    if has_waited {
         lists = recount_with_memory(pass, selections, child_ranks, lists).await;
     }
     let id_count = sum_ids(&lists);
@@ -138,7 +139,10 @@ pub(super) async fn link_tuples(
             id_count,
             source_count,
         });
-        link_from_source(pass, selections, &lists, source_steps).await
+        // A node that has waited for memory gets no more, and would leave the query if the links exceeded it.
+        let limited = (lists.iter()).filter(|list| has_waited && list.count > list.max_count);
+        let max_link_count = limited.map(KeylessIds::get_max_link_count).min();
+        link_from_source(pass, selections, &lists, source_steps, max_link_count).await
     } else {
         let shuffle = plan_link_shuffle(overrides, id_count, node_count);
         pass.summary.decisions.push(Decision::Link {
@@ -245,9 +249,13 @@ async fn link_from_source(
     selections: &mut Selections,
     lists: &[KeylessIds],
     source_steps: StepMask,
+    max_link_count: Option<u64>,
 ) -> Result<(), GapReason> {
     let graph = find_source_links(pass, selections, source_steps, SourceSearch::Links).await?;
     let links = Vec::from_iter(graph.list_links());
+    if max_link_count.is_some_and(|count| links.len() as u64 > count) {
+        return Err(GapReason::Budget);
+    }
     // A node that could not list its IDs holds no memory for their links.
     let unlisted = lists.iter().filter(|list| list.count > list.max_count);
     let id_counts = Vec::from_iter(unlisted.map(|list| (list.node, links.len() as u64)));

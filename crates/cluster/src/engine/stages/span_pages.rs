@@ -10,7 +10,9 @@ use crate::engine::owners::ManifestChanged;
 use crate::engine::pass::Pass;
 use crate::engine::plan::Decision;
 use crate::leaf::TraceSet;
-use crate::operators::evaluate_spans::{EvaluateSpans, EvaluatedPage, Page, evaluate_page};
+use crate::operators::evaluate_spans::{
+    EvaluateSpans, EvaluatedPage, FIRST_PAGE_TRACES, Page, evaluate_page,
+};
 use crate::operators::read_spans::ReadSpans;
 use crate::shared_arguments::{SHARED_ARGUMENT_LEVEL, share_arguments};
 use insitu_join::links::LinkGraph;
@@ -25,8 +27,6 @@ const PAGE_BYTES: u64 = 8 << 20;
 /// A page of few traces reserves less: this much for one, and [`FURTHER_TRACE_BYTES`] for each further one.
 const FIRST_TRACE_BYTES: u64 = 2 << 20;
 const FURTHER_TRACE_BYTES: u64 = 16 << 10;
-/// Before the size of an outline is known. A page has room for 200 events each.
-const FIRST_PAGE_TRACES: usize = 2_000;
 const MAX_PAGE_TRACES: usize = 16_000;
 /// Each owner has every node read at once.
 const MAX_OWNERS: usize = 16;
@@ -236,7 +236,11 @@ impl<'a> SpanPages<'a> {
         members: &Members,
     ) -> Result<EvaluatedPage, GapReason> {
         let read = self.build_read::<IS_AFTER_COUNT>(pass, traces);
-        let _reservation = pass.reserve_memory(read.get_memory()).await?;
+        let reserve = run_until(
+            read.reserve_page(pass.session),
+            pass.context.wait_until_overdue(),
+        );
+        let _reservations = reserve.await.ok_or(GapReason::Deadline)??;
         let arguments = members.list_arguments(pass, traces);
         let reply = pass.gather(read.clone(), arguments).await;
         let evaluate = evaluate_page(pass.session, &read, self.build_page(pass, 0), reply);

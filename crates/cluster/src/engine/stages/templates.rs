@@ -2,10 +2,11 @@
 
 use super::lines::accept_line_counts;
 use super::template_examples::emit_with_examples;
+use crate::engine::health::Health;
 use crate::engine::pass::Pass;
 use crate::operators::count_templates::CountTemplates;
 use insitu_model::causes::templates::{TemplateRow, TemplateStats};
-use insitu_model::coverage::{Coverage, NodeCoverage};
+use insitu_model::coverage::{Coverage, GapReason, NodeCoverage};
 use insitu_protocol::runtime::{JobKind, run_blocking};
 use insitu_query::Micros;
 use insitu_query::time::Window;
@@ -23,10 +24,12 @@ pub(super) async fn list_templates(
 ) {
     let is_rough = !pass.calls.needs_exact_templates && pass.context.plan.scopes.len() > 1;
     let output = pass.scan(CountTemplates { is_rough }).await.output;
-    let (pending_nodes, live_nodes) = (
+    let (mut pending_nodes, live_nodes) = (
         pass.manifest.list_pending_nodes(),
         pass.manifest.list_live_nodes(),
     );
+    // A silent node may stay pending until the deadline, which leaves no time for another scan.
+    pending_nodes.retain(|&node| pass.calls.nodes.get_health(node) < Health::Silent);
     if is_rough
         && output.is_needlessly_rough()
         && pending_nodes.len() * NODES_PER_PENDING_NODE <= live_nodes.len()
@@ -38,6 +41,10 @@ pub(super) async fn list_templates(
     }
     if pass.aggregate_memory.is_exhausted() {
         return;
+    }
+    let is_unfinished = output.is_needlessly_rough() && pass.context.is_due();
+    if is_unfinished {
+        pass.truncate_for(GapReason::Deadline);
     }
     accept_line_counts(pass, &output.counts);
     let (count_error, total) = (output.templates.count_error, output.templates.total);
@@ -58,9 +65,18 @@ pub(super) async fn list_templates(
     // A row merges any number of variants, so `count_error` is no bound for it.
     if count_error > 0 {
         let dropped_count = total.saturating_sub(ranked.iter().map(|(_, stats)| stats.count).sum());
-        pass.truncate(format!(
-            "too many templates: {dropped_count} events of rare ones are left out, and any count may be too low; narrow the filter or the window"
-        ));
+        let loss = format!(
+            "{dropped_count} events of rare ones are left out, and any count may be too low"
+        );
+        match is_unfinished {
+            true => pass
+                .summary
+                .notices
+                .push(format!("no time was left to count all templates: {loss}")),
+            false => pass.truncate(format!(
+                "too many templates: {loss}; narrow the filter or the window"
+            )),
+        }
     }
 
     let coverage = pass.manifest.build_coverage();

@@ -6,6 +6,7 @@ use insitu_model::aggregate::{
     Aggregate, AggregateSpec, Contenders, MAX_AGGREGATE_BYTES, SortOrder,
 };
 use insitu_protocol::runtime::to_duration;
+use std::time::Duration;
 use tokio::time::Instant;
 
 /// The groups that are counted again besides the `top` first. Each lowers the bound on all others.
@@ -114,6 +115,8 @@ async fn aggregate_in_parts(pass: &mut Pass<'_>, spec: &AggregateSpec) -> Option
     let mut result = Aggregate::default();
     let mut fraction = FIRST_FRACTION;
     let mut first_hash = 0u64;
+    // Each scan reads the whole window, so a slower one has only waited, and says nothing about the next.
+    let mut scan_duration = Duration::MAX;
     for _ in 0..2 * MAX_PARTS as usize {
         let last_hash = first_hash.saturating_add((fraction * u64::MAX as f64) as u64);
         let started = Instant::now();
@@ -129,12 +132,21 @@ async fn aggregate_in_parts(pass: &mut Pass<'_>, spec: &AggregateSpec) -> Option
             None => fraction /= 2.0,
         }
         let remaining_parts = (1.0 - first_hash as f64 / u64::MAX as f64) / fraction;
+        scan_duration = scan_duration.min(started.elapsed());
         let expected_duration =
-            pass.context.started.elapsed() + started.elapsed().mul_f64(remaining_parts);
+            pass.context.started.elapsed() + scan_duration.mul_f64(remaining_parts);
         let is_too_slow =
             expected_duration > to_duration(pass.request.options.timeout).mul_f64(TIMEOUT_FRACTION);
+        let has_scanned = !pass.context.is_due() && !pass.manifest.has_fetch_gaps();
         // The size of the parts is not known before the first has been scaled, or has had to shrink.
-        if (is_too_slow && (first_hash > u64::MAX / 32 || fraction < FIRST_FRACTION))
+        if has_scanned && is_too_slow && (first_hash > u64::MAX / 32 || fraction < FIRST_FRACTION) {
+            pass.summary.notices.push(format!(
+                "exact rows need a --timeout of about {:.0}s; without it, the rows that should come first may be missing",
+                (expected_duration.as_secs_f64() / TIMEOUT_FRACTION).ceil()
+            ));
+            break;
+        }
+        if !has_scanned
             || fraction < 1.0 / MAX_PARTS
             || result.get_size_bytes() > MAX_RESULT_BYTES
             || !pass.reserve_aggregate(result.get_size_bytes(), 0)

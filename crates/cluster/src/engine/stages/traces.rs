@@ -14,12 +14,16 @@ use crate::operators::select_tuples::NodeTuples;
 use insitu_model::aggregate::AggregateSpec;
 use insitu_protocol::timelines::Matcher;
 use insitu_query::pattern::Pattern;
+use std::time::Duration;
+use tokio::time::Instant;
 
 /// The first page of a pattern's matches, and what further pages and the fetch need.
 pub(super) struct Joined {
     pub selections: Selections,
     pub page: JoinPage,
     matcher: Matcher,
+    /// Of the rounds after the count.
+    pub duration: Duration,
 }
 
 /// Also sets the counts of the summary. `None` if the query has no pattern.
@@ -35,12 +39,16 @@ pub(super) async fn join_pattern(pass: &mut Pass<'_>) -> Option<Joined> {
         (pass.manifest).exclude_retired_outside(pass.session.leaf.get_timeline_window());
     }
     let is_recorded = is_worth_recording(counted.by_node.values().map(NodeTuples::get_weight));
+    let started = Instant::now();
     let (selections, page) = join_counted(pass, pattern, counted).await;
     if is_recorded {
         let history = &pass.session.resources.tuple_history;
         history.record_match_count(page.result.match_counts.iter().sum());
     }
-    Some(finish_count(pass, pattern, selections, page))
+    Some(Joined {
+        duration: started.elapsed(),
+        ..finish_count(pass, pattern, selections, page)
+    })
 }
 
 /// Sets the counts of the summary to those of `page`.
@@ -64,23 +72,21 @@ pub(super) fn finish_count(
         selections,
         page,
         matcher,
+        duration: Duration::ZERO,
     }
 }
 
 pub(super) async fn match_traces(pass: &mut Pass<'_>, aggregate: Option<&AggregateSpec>) {
-    let Some(Joined {
-        mut selections,
-        mut page,
-        matcher,
-    }) = join_pattern(pass).await
-    else {
+    let Some(mut joined) = join_pattern(pass).await else {
         return;
     };
     pass.manifest.freeze_certainty();
-    let counted = (selections.by_node.len(), page.result.match_counts);
+    let mut lacks_matches = false;
     if let Some(spec) = aggregate {
-        group_by_timelines(pass, &mut page.result, spec, &selections.links.graph).await;
+        lacks_matches = !group_by_timelines(pass, &mut joined, spec).await;
     }
+    let (mut selections, mut page, matcher) = (joined.selections, joined.page, joined.matcher);
+    let counted = (selections.by_node.len(), page.result.match_counts);
     let aggregate_result = std::mem::take(&mut page.result.aggregate);
     let undecided_count = page.result.undecided_count;
     while let winners =
@@ -106,7 +112,7 @@ pub(super) async fn match_traces(pass: &mut Pass<'_>, aggregate: Option<&Aggrega
     }
     if let Some(spec) = aggregate {
         let trace_count = pass.summary.returned_count;
-        emit_rows(pass, aggregate_result, spec).await;
+        emit_rows(pass, aggregate_result, spec, lacks_matches).await;
         pass.summary.returned_count = trace_count;
     }
 }

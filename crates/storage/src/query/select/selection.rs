@@ -128,6 +128,12 @@ pub trait Sink: Sync {
         Demand::Matches
     }
 
+    /// Whether the selection stops at the limit of [`insitu_scheduler::run_within_cost`]. A check whose outcome the snapshot
+    /// keeps must not.
+    fn has_cost_limit(&self) -> bool {
+        false
+    }
+
     /// Whether the sink gets the matches of `used` in another way.
     fn skips_segment(&self, _used: &SegmentUse) -> bool {
         false

@@ -165,6 +165,10 @@ impl NodeSnapshot {
 
 /// Its batches are empty, since the selection's visitors take all matches.
 impl Sink for TemplateCounter<'_> {
+    fn has_cost_limit(&self) -> bool {
+        true
+    }
+
     fn accept(&self, _file: &LogFile, _batch: &mut Batch) -> ControlFlow<()> {
         ControlFlow::Continue(())
     }
