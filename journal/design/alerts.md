@@ -37,8 +37,9 @@ Its 30th fleet refuted my first version: a baseline that is taken beside one los
 It models the results, so the scripts of these bugs cover the requests.
 
 A query doubts an absence for `margin`, an hour, after a deleted log, and for 15 more minutes after `node leave`. With one scale-in an hour, no absence alert would ever start (2143).
-Alerts use `lookback` and the time of the removal instead. `{finished} and not {enqueued}` needs more if jobs are long. Other nodes' jobs show that, since a request with a short margin then has more matches.
-If the terminated node was the only one, nothing shows it (2261). Counting with the short margin in every evaluation and remembering the difference would, at twice the cost of each such rule.
+Alerts use `lookback` and the time of the removal instead. `{finished} and not {enqueued}` needs more if jobs are long. A request with a short margin then has more matches.
+My first version asked that only after a deletion, and fired falsely if the terminated node had enqueued all jobs. Now every evaluation asks, and the state has the time of the last difference.
+A rule that has seen no long job before the termination has the same logs as 2143, and still fires (2261).
 
 ## The HTTP client
 

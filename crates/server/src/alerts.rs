@@ -119,7 +119,10 @@ pub(crate) async fn run_rule(
         sleep(to_duration(phase % MAX_START_DELAY)).await;
         let mut has_write_error = false;
         loop {
-            let result = observation::observe_query(&context.client, &query, rule.condition).await;
+            let negation_time = state.lock().early_negation_time;
+            let result =
+                observation::observe_query(&context.client, &query, rule.condition, negation_time)
+                    .await;
             let new_problem = state.lock().apply_result(&rule, result, get_current_time());
             if let Some(problem) = new_problem {
                 crate::print_warning(format_args!("alert {:?}: {problem:?}", query.name));

@@ -49,6 +49,8 @@ pub(crate) struct Observation {
     pub searched_node_count: usize,
     pub failed_node_count: usize,
     pub losses: Losses,
+    /// When a negated event was last seen to precede a match by more than `reach`.
+    pub early_negation_time: Option<Micros>,
     /// When the last of the deleted logs ends.
     pub deletion_end: Option<Micros>,
     /// The loss of a node can move a match to another group.
@@ -63,11 +65,12 @@ pub(crate) struct Observation {
     pub matching_nodes: Option<BTreeMap<Group, BTreeSet<String>>>,
 }
 
-/// The error says why the query has no result.
+/// `early_negation_time` is that of the last observation. The error says why the query has no result.
 pub(super) async fn observe_query(
     client: &Client,
     query: &SavedQuery,
     condition: Condition,
+    early_negation_time: Option<Micros>,
 ) -> Result<Observation, String> {
     let (request, statement) = build_request(client, query)?;
     let (counts, summary) = count_matches(client, &request).await?;
@@ -81,6 +84,7 @@ pub(super) async fn observe_query(
         since: request.window.since,
         until: (summary.coverage.get_end()).unwrap_or_else(insitu_query::time::get_current_time),
         reach,
+        early_negation_time,
         has_movable_groups: query.is_pattern && !group_names.is_empty(),
         present_nodes: list_present_nodes(&summary.coverage),
         group_names,
@@ -91,6 +95,9 @@ pub(super) async fn observe_query(
         ..Observation::default()
     };
     observation.add_caveats(&summary);
+    if has_negation(&statement) && has_early_negation(client, &request, &observation).await {
+        observation.early_negation_time = Some(observation.until);
+    }
     let is_high = |count: u64| condition.is_met(count) != condition.is_met(0);
     let may_fire = matches!(condition, Condition::Above(_))
         && (observation.max_counts.values()).any(|count| is_high(*count));
@@ -107,7 +114,7 @@ pub(super) async fn observe_query(
             let sample = sample.as_ref();
             (observation.remove_doubtful_matches(client, &request, &statement, &summary, sample))
                 .await?;
-            (observation.restore_later_matches(client, &request, &statement, total)).await?;
+            (observation.restore_later_matches(client, &request)).await?;
         }
         if observation.min_counts != observation.max_counts {
             observation.total = observation.min_counts.values().sum();
@@ -118,6 +125,23 @@ pub(super) async fn observe_query(
             find_matching_nodes(client, &request, &statement, &observation, sample).await;
     }
     Ok(observation)
+}
+
+/// Whether `request` has more matches with a margin that ends at `observation.reach`. Once the node with the negated
+/// events is terminated, nothing shows that, so every evaluation tests it.
+async fn has_early_negation(client: &Client, request: &Request, observation: &Observation) -> bool {
+    let mut short_request = request.clone();
+    short_request.options.margin = observation.reach.saturating_add(request.options.settle);
+    if short_request.options.margin >= request.options.margin {
+        return false;
+    }
+    let count_total = async |request: &Request| {
+        let summary = run_request(client, request, drop).await.ok()?;
+        Some(summary.count.total)
+    };
+    let short_total = count_total(&short_request).await;
+    // A late line or a failure between the requests would raise a further count of `request` too.
+    short_total > Some(observation.total) && short_total > count_total(request).await
 }
 
 /// The values of the field `node` of the machines that have not been removed. `None` if the list may lack some.
@@ -297,25 +321,19 @@ impl Observation {
         &mut self,
         client: &Client,
         request: &Request,
-        statement: &Statement,
-        total: u64,
     ) -> Result<(), String> {
         let is_needed = self.min_counts != self.max_counts;
         let Some(end) = self.find_end_of_losses().filter(|_| is_needed) else {
             return Ok(());
         };
-        let (options, mut reach) = (&request.options, self.reach);
-        let short_margin = reach.saturating_add(options.settle);
-        let is_in_window = |reach: Micros| end.saturating_add(reach) < self.until;
-        if has_negation(statement) && short_margin < options.margin && is_in_window(reach) {
-            // Further matches with a short margin show that negated events can precede a match by more than `reach`.
-            let mut short_request = request.clone();
-            short_request.options.margin = short_margin;
-            if count_matches(client, &short_request).await?.1.count.total > total {
-                reach = options.margin;
-            }
-        }
-        if !is_in_window(reach) {
+        let margin = request.options.margin;
+        let needs_margin = self.early_negation_time > Some(end.saturating_sub(margin));
+        let reach = if needs_margin {
+            margin.max(self.reach)
+        } else {
+            self.reach
+        };
+        if end.saturating_add(reach) >= self.until {
             return Ok(());
         }
         let mut later_counts = self.max_counts.clone();

@@ -35,6 +35,8 @@ pub(crate) struct AlertState {
     /// Since when each group has met a `<` condition in the logs that remain, while only deleted logs put that in doubt.
     pub(super) low_count_starts: BTreeMap<Group, Micros>,
     pub(super) baselines: Baselines,
+    /// See [`Observation::early_negation_time`].
+    pub(super) early_negation_time: Option<Micros>,
 }
 
 #[derive(Clone, Copy)]
@@ -144,6 +146,7 @@ impl AlertState {
             coverage,
         });
         self.group_names.clone_from(&observation.group_names);
+        self.early_negation_time = observation.early_negation_time;
         let added = self.baselines.add_observation(observation, rule.hold, now);
         let has_unknown_groups = match rule.condition {
             Condition::Below(_) => !self.remember_groups(observation, &added, now),

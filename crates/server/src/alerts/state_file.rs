@@ -25,6 +25,7 @@ struct SavedState {
     low_count_starts: Vec<(Group, Micros)>,
     #[serde(default)]
     baselines: Baselines,
+    early_negation_time: Option<Micros>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -78,6 +79,7 @@ impl StateFile {
             known_groups: saved.known_groups.into_iter().collect(),
             low_count_starts: saved.low_count_starts.into_iter().collect(),
             baselines: saved.baselines,
+            early_negation_time: saved.early_negation_time,
             ..AlertState::default()
         })
     }
@@ -106,6 +108,7 @@ pub(super) fn encode_state(state: &AlertState) -> Option<Vec<u8>> {
     if state.firing.is_empty()
         && state.low_count_starts.is_empty()
         && state.baselines.is_empty()
+        && state.early_negation_time.is_none()
         && !has_groups
     {
         return None;
@@ -134,6 +137,7 @@ pub(super) fn encode_state(state: &AlertState) -> Option<Vec<u8>> {
         known_groups: state.known_groups.clone().into_iter().collect(),
         low_count_starts: state.low_count_starts.clone().into_iter().collect(),
         baselines: state.baselines.clone(),
+        early_negation_time: state.early_negation_time,
     };
     Some(serde_json::to_vec(&saved).expect("all keys are strings"))
 }
