@@ -7,6 +7,7 @@ use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
 use insitu_query::{Micros, Resolution};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// What the evaluator knows of an event.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,6 +56,9 @@ impl TraceEvent {
 pub struct ClockOffset {
     /// Disjoint, and in ascending order. There is no measurement for the times between them.
     pub periods: Vec<OffsetPeriod>,
+    /// The times between the steps that the node has recorded, in the order of true time, each with the sum of the earlier
+    /// steps as its offset. They overlap if the clock was set back. Empty without a step.
+    pub runs: Vec<OffsetPeriod>,
 }
 
 /// The offset was within `low..=high` throughout `window`.
@@ -91,6 +95,16 @@ impl ClockOffset {
             times.0.saturating_add(period.low) < period.window.until
                 && times.1.saturating_add(period.high) >= period.window.since
         })
+    }
+
+    /// The indexes of the runs in which an event with the bounds `logged` can lie. A time that none has shown is from
+    /// before the first.
+    fn list_run_indexes(&self, logged: (Micros, Micros)) -> impl Iterator<Item = usize> + Clone {
+        let has_event =
+            move |run: &OffsetPeriod| logged.0 < run.window.until && run.window.since <= logged.1;
+        let is_unshown = !self.runs.iter().any(has_event);
+        (0..self.runs.len())
+            .filter(move |&index| has_event(&self.runs[index]) || is_unshown && index == 0)
     }
 
     /// The period that contains `time`, or else the closest one.
@@ -174,6 +188,7 @@ pub(crate) struct ResolvedEvent {
     /// See [`Clocks::spans_step`].
     is_near_step: bool,
     has_several_periods: bool,
+    has_runs: bool,
 }
 
 /// Bounds on the true time from one event to another.
@@ -217,7 +232,7 @@ impl Clocks {
         } = *event;
         let start = time.wrapping_sub(resolution.get_max_lead());
         let end = time.wrapping_add(resolution.get_max_delay() - 1);
-        let offset = self.get_offset(event);
+        let (offset, node_offset) = (self.get_offset(event), self.get_node_offset(node));
         let measured = offset.map(|offset| {
             (
                 start.wrapping_sub(offset.high),
@@ -232,8 +247,8 @@ impl Clocks {
             logged: (start, end),
             measured,
             is_near_step: offset.is_some_and(|offset| self.spans_step(offset)),
-            has_several_periods: (self.get_node_offset(node))
-                .is_some_and(|offset| offset.periods.len() > 1),
+            has_several_periods: node_offset.is_some_and(|offset| offset.periods.len() > 1),
+            has_runs: node_offset.is_some_and(|offset| !offset.runs.is_empty()),
         }
     }
 
@@ -307,17 +322,65 @@ impl Clocks {
             .best
     }
 
-    /// Whether the clocks of some of `events` were measured further apart than the bound.
+    /// Whether the clocks of some of `events` were measured further apart than the bound, or stepped between them.
     pub(crate) fn is_beyond_bound<'a>(
         &self,
         events: impl Iterator<Item = &'a TraceEvent> + Clone,
     ) -> bool {
-        let offsets = events.filter_map(|event| self.get_offset(event));
-        let has_step = offsets.clone().any(|offset| self.spans_step(offset));
+        let offsets = events.clone().filter_map(|event| self.get_offset(event));
+        let has_step = offsets.clone().any(|offset| self.spans_step(offset))
+            || self.measure_own_steps(events) > 0;
         let (low, high) = offsets.fold((Micros::MIN, Micros::MAX), |(low, high), offset| {
             (low.max(offset.low), high.min(offset.high))
         });
         has_step || low.saturating_sub(high) > self.skew
+    }
+
+    /// The most by which the steps of one node's clock can change the time between two of its `events`.
+    pub(crate) fn measure_own_steps<'a>(
+        &self,
+        events: impl Iterator<Item = &'a TraceEvent>,
+    ) -> Micros {
+        // By node: the hull of its events' runs, and their number.
+        let mut hulls = BTreeMap::<u32, (OffsetPeriod, usize)>::new();
+        for event in events {
+            let Some(offset) = self
+                .get_node_offset(event.node)
+                .filter(|it| !it.runs.is_empty())
+            else {
+                continue;
+            };
+            let indexes = offset.list_run_indexes((event.get_start(), event.get_end()));
+            let runs = indexes.map(|index| offset.runs[index]);
+            if let Some(runs) = runs.reduce(|hull, run| hull.unite(&run)) {
+                let (hull, count) = hulls.entry(event.node).or_insert((runs, 0));
+                (*hull, *count) = (hull.unite(&runs), *count + 1);
+            }
+        }
+        let hulls = hulls.values().filter(|(_, count)| *count > 1);
+        let widths = hulls.map(|(hull, _)| hull.get_width().min(MAX_SKEW));
+        widths.max().unwrap_or(0)
+    }
+
+    /// Bounds on how far a node's clock was set forward from `first` to `second`, two of its events. They include 0, since
+    /// a pause of the machine can look like a step.
+    #[cold]
+    fn bound_own_steps(&self, first: &ResolvedEvent, second: &ResolvedEvent) -> (Micros, Micros) {
+        let Some(offset) = self.get_node_offset(first.node) else {
+            return (0, 0);
+        };
+        let file_order =
+            (first.queue == second.queue).then(|| first.position.cmp(&second.position));
+        let mut bounds = (0, 0);
+        for from in offset.list_run_indexes(first.logged) {
+            for to in offset.list_run_indexes(second.logged) {
+                if file_order.is_none_or(|order| order == from.cmp(&to)) {
+                    let size = offset.runs[to].low.saturating_sub(offset.runs[from].low);
+                    bounds = (bounds.0.min(size), bounds.1.max(size));
+                }
+            }
+        }
+        bounds
     }
 
     /// Whether some clock was measured further behind the reference clock than the bound.
@@ -369,12 +432,13 @@ impl Clocks {
         };
         let logged = subtract(second.logged, first.logged);
         let is_one_node = first.node == second.node;
-        let skew = if is_one_node {
-            0
-        } else {
-            self.skew.min(MAX_SKEW)
+        let skew = self.skew.min(MAX_SKEW);
+        let error = match is_one_node {
+            true if first.has_runs => self.bound_own_steps(first, second),
+            true => (0, 0),
+            false => (-skew, skew),
         };
-        let bounded = subtract(logged, (-skew, skew));
+        let bounded = subtract(logged, error);
         let (Some(from), Some(to), false) = (first.measured, second.measured, is_one_node) else {
             return Elapsed {
                 worst: bounded,

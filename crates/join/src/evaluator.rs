@@ -221,6 +221,9 @@ fn describe_pair(first: &TraceEvent, second: &TraceEvent, clocks: &Clocks) -> St
         clocks.get_offset(first),
         clocks.get_offset(second),
     ) {
+        (true, ..) if clocks.measure_own_steps([first, second].into_iter()) > 0 => {
+            "one node, whose clock was stepped".into()
+        }
         (true, ..) => "one node".into(),
         (_, Some(from), Some(to)) => {
             let (low, high) = (

@@ -96,7 +96,8 @@ impl GeneralSearch {
                 .get_end()
                 .saturating_sub(event.get_start().min(event.time))
         });
-        let max_length = lengths.max().unwrap_or(0);
+        let max_length =
+            (lengths.max().unwrap_or(0)).saturating_add(clocks.measure_own_steps(events.iter()));
         let is_one_node = events.iter().all(|event| event.node == events[0].node);
         let max_skew = if is_one_node { 0 } else { max_skew };
         let problem = &mut Problem {

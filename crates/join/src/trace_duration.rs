@@ -152,7 +152,22 @@ pub fn measure_duration(events: &mut [(TraceEvent, Micros)], clocks: &Clocks) ->
         return TraceDuration::UNKNOWN;
     }
     events.sort_unstable_by_key(|(event, _)| (event.node, event.stream));
-    let events = &*events;
+    let duration = measure_sorted_events(events, clocks);
+    match clocks.measure_own_steps(events.iter().map(|event| &event.0)) {
+        0 => duration,
+        step => {
+            let stated = events.iter().map(|event| event.1).fold(0, Micros::max);
+            let max = duration.max.saturating_add(step);
+            TraceDuration {
+                min: duration.min.saturating_sub(step).max(stated),
+                ..max.into()
+            }
+        }
+    }
+}
+
+/// Like [`measure_duration`], if no node's clock was stepped between two of its `events`.
+fn measure_sorted_events(events: &[TimedEvent], clocks: &Clocks) -> TraceDuration {
     let local = split_by_node(events)
         .filter_map(|events| Some(unite_all(events.iter().map(Extent::new))?.get_least()))
         .fold(0, Micros::max);

@@ -7,12 +7,11 @@ use crate::{
     InventoryVersion, Update, tag_enum, tag_struct,
 };
 use bytes::Bytes;
-use insitu_join::ClockOffset;
+use insitu_join::{ClockOffset, OffsetPeriod};
 use insitu_model::coverage::{Gap, GapReason, Round};
 use insitu_model::record::{LineKey, Progress, Record, Summary};
 use insitu_model::request::Request;
 use insitu_query::Micros;
-use insitu_query::time::Window;
 use std::collections::BTreeMap;
 
 /// A node's index in the inventory.
@@ -335,8 +334,8 @@ pub struct Start {
     pub latest_start: Option<Micros>,
     /// That of the sender's clock, when it computed `clock_offset`.
     pub clock_movement: Option<ClockMovement>,
-    /// When the coordinator's clock was slewed, or stepped by too little to be removed from `clock_offset`.
-    pub reference_changes: Vec<Window>,
+    /// When and how far the coordinator's clock was slewed, or stepped by too little to be removed from `clock_offset`.
+    pub reference_changes: Vec<OffsetPeriod>,
 }
 tag_struct!(Start {
     1: signed_query,

@@ -318,6 +318,22 @@ pub fn describe_options(request: &Request) -> String {
     Vec::from_iter(words).join(" ")
 }
 
+/// The range for which a query that starts at `now` needs the nodes' clock offsets.
+pub fn find_offset_window(request: &Request, now: Micros) -> Option<Window> {
+    match request.operation {
+        Operation::Status => Some(Window {
+            since: now,
+            until: Micros::MAX,
+        }),
+        Operation::Traces { .. } | Operation::Trace { .. }
+            if request.options.clock_skew.is_none() =>
+        {
+            Some(get_timeline_window(request))
+        }
+        _ => None,
+    }
+}
+
 /// Whether a node that `request` reaches after `late_time` must leave out its later lines. A follower's cursors would pass them.
 pub fn has_open_window(request: &Request, late_time: Micros) -> bool {
     request.window.until > late_time

@@ -19,6 +19,7 @@
 
 mod call;
 mod candidates;
+mod clock_offset;
 mod copies;
 mod cursors;
 mod deferred_check;
@@ -395,7 +396,7 @@ impl Leaf {
             );
             report.feature_level = self.resources.config.feature_level;
             if self.resources.config.shares_writer_clock {
-                report.clock_offset.clone_from(&self.start.clock_offset);
+                report.clock_offset = self.report_clock_offset();
             }
         }
         let is_empty =

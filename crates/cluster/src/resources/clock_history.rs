@@ -50,7 +50,7 @@ pub(crate) struct CallerClock<'a> {
     pub offset: &'a ClockOffset,
     pub movement: Option<ClockMovement>,
     /// See [`insitu_protocol::Start::reference_changes`].
-    pub reference_changes: &'a [Window],
+    pub reference_changes: &'a [OffsetPeriod],
 }
 
 impl ClockHistory {
@@ -161,7 +161,10 @@ impl ClockHistory {
         }
         own_steps.narrow_periods(&mut periods, caller.reference_changes);
         limit_periods(&mut periods);
-        (!periods.is_empty()).then_some(ClockOffset { periods })
+        (!periods.is_empty()).then_some(ClockOffset {
+            periods,
+            runs: Vec::new(),
+        })
     }
 
     /// An absent or damaged file gives an empty history, which only makes fewer matches certain.
@@ -414,6 +417,7 @@ mod tests {
         };
         let caller = CallerClock {
             offset: &ClockOffset {
+                runs: Vec::new(),
                 periods: vec![period],
             },
             movement: None,

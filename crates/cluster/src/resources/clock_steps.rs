@@ -28,6 +28,9 @@ const MAX_READING_DURATION: Micros = 40;
 const MAX_READING_ATTEMPTS: usize = 4;
 /// A clock gains or loses less than one part in this many while its machine is down or nobody measures it.
 const DRIFT_DIVISOR: Micros = 10_000;
+/// Every owner gets the runs of every node, so only the largest steps count between two events of one node.
+const MAX_REPORTED_STEPS: usize = 6;
+const MIN_REPORTED_STEP: Micros = 10 * MILLISECOND;
 /// Every call carries them.
 const MAX_REFERENCE_CHANGES: usize = 4;
 const MAX_RUN_COUNT: usize = 128;
@@ -276,21 +279,73 @@ impl ClockSteps {
         });
         periods.retain(|period| period.window.since < period.window.until);
         periods.reverse();
-        ClockOffset { periods }
+        ClockOffset {
+            periods,
+            runs: Vec::new(),
+        }
     }
 
-    /// When this clock has moved within `window` in a way that [`Self::build_reference_offset`] keeps, on the reference clock.
-    pub fn list_reference_changes(&self, window: Window) -> Vec<Window> {
-        let (mut changes, mut offset) = (Vec::<Window>::new(), 0);
+    /// The movements of this clock within `window` that [`Self::build_reference_offset`] keeps. Each has its times on the
+    /// reference clock, and bounds on its size.
+    pub fn list_reference_changes(&self, window: Window) -> Vec<OffsetPeriod> {
+        let (mut changes, mut offset) = (Vec::<OffsetPeriod>::new(), 0);
         for step in (self.list_steps().rev()).filter(|step| step.window.overlaps(window)) {
-            let change = step.window.widen(offset, -offset);
+            // The size of a slew is not recorded.
+            let size = if step.size == 0 {
+                Micros::MAX
+            } else {
+                step.size.abs()
+            };
+            let change = OffsetPeriod {
+                low: -size,
+                high: size,
+                window: step.window.widen(offset, -offset),
+            };
             match changes.get_mut(MAX_REFERENCE_CHANGES - 1) {
                 _ if step.is_removed_from_reference() => offset -= step.size,
-                Some(oldest) => *oldest = oldest.unite(change),
+                Some(oldest) => {
+                    *oldest = oldest.widen(size, size);
+                    oldest.window = oldest.window.unite(change.window);
+                }
                 None => changes.push(change),
             }
         }
         changes
+    }
+
+    /// See [`ClockOffset::runs`]. It has only the steps within `window`.
+    pub fn list_runs(&self, window: Window) -> Vec<OffsetPeriod> {
+        let mut steps =
+            Vec::from_iter(self.list_steps().filter(|step| {
+                step.size.abs() >= MIN_REPORTED_STEP && step.window.overlaps(window)
+            }));
+        while steps.len() > MAX_REPORTED_STEPS {
+            let smallest = (0..steps.len()).min_by_key(|&index| steps[index].size.abs());
+            steps.remove(smallest.unwrap_or(0));
+        }
+        if steps.is_empty() {
+            return Vec::new();
+        }
+        let mut runs = vec![OffsetPeriod {
+            low: 0,
+            high: 0,
+            window: Window::ALL,
+        }];
+        for Step { window, size } in steps {
+            let last_index = runs.len() - 1;
+            let earlier = &mut runs[last_index];
+            earlier.window.until = window.until - MEASUREMENT_DELAY - size.max(0) + 1;
+            let offset = earlier.low + size;
+            runs.push(OffsetPeriod {
+                low: offset,
+                high: offset,
+                window: Window {
+                    since: window.since + size.max(0),
+                    ..Window::ALL
+                },
+            });
+        }
+        runs
     }
 
     fn is_steady(&self, window: Window) -> bool {
@@ -301,9 +356,9 @@ impl ClockSteps {
     }
 
     /// Narrows the `periods` of this node's offset that only steps of the nodes on the route to it have widened: this clock
-    /// and the reference clock were steady, and the offset is the same on both sides. After the last period, the earlier
-    /// side decides.
-    pub fn narrow_periods(&self, periods: &mut [OffsetPeriod], reference_changes: &[Window]) {
+    /// was steady, and the offset is the same on both sides, apart from `reference_changes`. After the last period, the
+    /// earlier side decides.
+    pub fn narrow_periods(&self, periods: &mut [OffsetPeriod], reference_changes: &[OffsetPeriod]) {
         let min_width = periods.iter().map(OffsetPeriod::get_width).min();
         let max_width = min_width.unwrap_or(0).saturating_add(MAX_MEASURED_WIDENING);
         let is_measured = |period: &OffsetPeriod| period.get_width() <= max_width;
@@ -325,21 +380,20 @@ impl ClockSteps {
                 },
             };
             let reference_window = hull.window.widen(hull.high, hull.low.saturating_neg());
-            if end > index + 1
-                && is_measured(&hull)
-                && self.is_steady(hull.window)
-                && !(reference_changes.iter()).any(|change| change.overlaps(reference_window))
-            {
+            if end > index + 1 && is_measured(&hull) && self.is_steady(hull.window) {
                 let drift = match end == periods.len() {
                     true => {
                         (hull.window.until.min(self.meter.reading.time) - hull.window.since).max(0)
                     }
                     false => 0,
                 } / DRIFT_DIVISOR;
-                let hull = hull.widen(drift, drift);
+                let changes = (reference_changes.iter())
+                    .filter(|change| change.window.overlaps(reference_window));
+                let error = changes.fold(drift, |error, change| error.saturating_add(change.high));
+                let hull = hull.widen(error, error);
                 for period in &mut periods[index + 1..end] {
                     // The offset of a measured side may lie just outside the interval, by its own error.
-                    if period.low <= hull.high && hull.low <= period.high {
+                    if period.get_distance(&hull) == 0 && hull.get_width() < period.get_width() {
                         (period.low, period.high) = (hull.low, hull.high);
                     }
                 }

@@ -13,18 +13,17 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use insitu_model::coverage::GapReason;
 use insitu_model::record::Record;
-use insitu_model::request::{Operation, Request};
 use insitu_protocol::LATE_LINES_LEVEL;
 use insitu_protocol::coverage::CoverageCodec;
 use insitu_protocol::runtime::{run_until, run_with, to_duration, to_micros};
-use insitu_protocol::statement::{get_timeline_window, has_open_window, is_administrative};
+use insitu_protocol::statement::{find_offset_window, has_open_window, is_administrative};
 use insitu_protocol::timeouts::{BLOCKED_WRITE_TIMEOUT, MAX_STALL_CREDIT};
 use insitu_protocol::{
     ClientHedge, Frame, FromClient, InventoryVersion, NodeIndex, Outgoing, Parameters, Start,
     ToClient, Wire, WireError, WireReader, WireWriter,
 };
 use insitu_query::Micros;
-use insitu_query::time::{MILLISECOND, Window};
+use insitu_query::time::MILLISECOND;
 use insitu_trust::QuerySecret;
 use std::pin::pin;
 use std::sync::Arc;
@@ -303,7 +302,7 @@ async fn start_session(
         first_started: (verified.query.resume.as_ref())
             .and_then(|resume| resume.lost.first_started),
     };
-    let (clock_offset, clock_movement, reference_changes) = get_offset_window(&verified, started)
+    let (clock_offset, clock_movement, reference_changes) = find_offset_window(request, started)
         .map(|window| {
             let steps = resources.sample_own_clock();
             (
@@ -334,23 +333,6 @@ async fn start_session(
         Some(interrupt),
         Access::new_coordinator(secret, parameters.coordinator),
     )
-}
-
-/// The range for which the query needs the nodes' clock offsets.
-fn get_offset_window(verified: &VerifiedQuery, now: Micros) -> Option<Window> {
-    let request @ Request {
-        operation, options, ..
-    } = &verified.query.request;
-    match operation {
-        Operation::Status => Some(Window {
-            since: now,
-            until: Micros::MAX,
-        }),
-        Operation::Traces { .. } | Operation::Trace { .. } if options.clock_skew.is_none() => {
-            Some(get_timeline_window(request))
-        }
-        _ => None,
-    }
 }
 
 /// Returns when the client has gone.

@@ -114,3 +114,17 @@ fn step_before_the_next_ping_makes_no_false_match_certain() {
         assert_eq!(counts, [(1, 0); 3], "a step of node {node}");
     }
 }
+
+/// Bug 1804. The retries of the first trace are 500 ms apart around the step, and those of the second are 4 s apart later.
+#[test]
+fn step_between_two_events_of_one_node_hides_no_match() {
+    let times = [(0, -200), (0, 3_300), (1, 10_000), (1, 14_000)];
+    let events = times.map(|(trace, delay)| create_event(trace, delay * MILLISECOND, "retry"));
+    let counts = simulate(count_after_step(
+        vec![events.to_vec(), Vec::new(), Vec::new()],
+        (&[0], 3 * SECOND),
+        Duration::from_secs(20),
+        "{retry} times 2 within 2s",
+    ));
+    assert_eq!(counts, [(1, 0); 3]);
+}

@@ -1,6 +1,6 @@
 //! What is searched, and for how much longer.
 
-use super::slack::TraceSlack;
+use super::slack::{ClockErrors, TraceSlack};
 use crate::clocks::{Clocks, TraceEvent};
 use crate::constraints::PairTest;
 use insitu_model::record::Certainty;
@@ -31,14 +31,14 @@ impl<'a> Search<'a> {
         sequence: &'a Sequence,
         events: &'a [TraceEvent],
         clocks: &'a Clocks,
-        max_skew: Micros,
+        errors: ClockErrors,
     ) -> Search<'a> {
         Search {
             sequence,
             events,
             clocks,
             required: Certainty::Possible,
-            slack: TraceSlack::new(sequence, events, max_skew),
+            slack: TraceSlack::new(sequence, events, errors),
             remaining_steps: get_step_limit(events.len()),
         }
     }

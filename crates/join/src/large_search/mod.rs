@@ -18,6 +18,7 @@ use insitu_model::record::Certainty;
 use insitu_query::Micros;
 use insitu_query::pattern::Sequence;
 use searcher::Searcher;
+use slack::ClockErrors;
 
 /// Finds the most certain match in `events`, which are in time order, and appends it to `witness`.
 pub(crate) fn find(
@@ -27,9 +28,13 @@ pub(crate) fn find(
     max_skew: Micros,
     witness: &mut Vec<u32>,
 ) -> Option<Outcome> {
-    let candidates = list_candidates(sequence, events, max_skew)?;
-    let bursts = narrow_to_bursts(sequence, events, &candidates, max_skew)?;
-    let search = &mut Search::new(sequence, events, clocks, max_skew);
+    let errors = ClockErrors {
+        across_nodes: max_skew,
+        within_node: clocks.measure_own_steps(events.iter()),
+    };
+    let candidates = list_candidates(sequence, events, errors)?;
+    let bursts = narrow_to_bursts(sequence, events, &candidates, errors)?;
+    let search = &mut Search::new(sequence, events, clocks, errors);
     // A burst across nodes may be one of exponentially many subsets, so the known bursts are tried first.
     let mut burst_searcher = (bursts != candidates).then(|| Searcher::new(search, bursts));
     let mut searcher = Searcher::new(search, candidates);
@@ -56,7 +61,7 @@ pub(crate) fn find(
 fn list_candidates(
     sequence: &Sequence,
     events: &[TraceEvent],
-    max_skew: Micros,
+    errors: ClockErrors,
 ) -> Option<Vec<Vec<u32>>> {
     let mut lists: Vec<Vec<u32>> = Vec::new();
     for group in sequence.groups.iter().rev() {
@@ -65,7 +70,7 @@ fn list_candidates(
             .filter(|&index| events[index as usize].has_step(group.step))
             .collect();
         if let Some(successors) = lists.last() {
-            pruning::retain_predecessors(events, &mut candidates, successors, max_skew);
+            pruning::retain_predecessors(events, &mut candidates, successors, errors);
         }
         if candidates.len() < group.count {
             return None;
@@ -81,7 +86,7 @@ fn narrow_to_bursts(
     sequence: &Sequence,
     events: &[TraceEvent],
     candidates: &[Vec<u32>],
-    max_skew: Micros,
+    errors: ClockErrors,
 ) -> Option<Vec<Vec<u32>>> {
     let narrow_group = |(group, candidates): (usize, &Vec<u32>)| {
         let limits = sequence
@@ -100,8 +105,8 @@ fn narrow_to_bursts(
             events,
             candidates,
             sequence.groups[group].count,
-            duration,
-            max_skew,
+            duration.saturating_add(errors.within_node),
+            errors.across_nodes,
             preference,
         )
     };

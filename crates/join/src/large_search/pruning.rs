@@ -1,6 +1,7 @@
 //! Linear passes that keep the search in a large trace from trying every pair of events.
 
 use super::context::Search;
+use super::slack::ClockErrors;
 use crate::clocks::TraceEvent;
 use crate::constraints::PairTest;
 use foldhash::HashMap;
@@ -30,7 +31,7 @@ pub(super) fn retain_predecessors(
     events: &[TraceEvent],
     earlier: &mut Vec<u32>,
     later: &[u32],
-    max_skew: Micros,
+    errors: ClockErrors,
 ) {
     let mut last_position_by_stream: HashMap<(u32, u64), u64> = HashMap::default();
     let mut streams_by_node: HashMap<u32, LatestTwo> = HashMap::default();
@@ -49,14 +50,16 @@ pub(super) fn retain_predecessors(
     earlier.retain(|&index| {
         let event = &events[index as usize];
         nodes.has_end_from(
-            event.get_start().saturating_sub(max_skew),
+            event.get_start().saturating_sub(errors.across_nodes),
             event.node.into(),
-        ) || streams_by_node
-            .get(&event.node)
-            .is_some_and(|streams| streams.has_end_from(event.get_start(), event.get_queue()))
-            || last_position_by_stream
-                .get(&(event.node, event.get_queue()))
-                .is_some_and(|&last| last > event.position)
+        ) || streams_by_node.get(&event.node).is_some_and(|streams| {
+            streams.has_end_from(
+                event.get_start().saturating_sub(errors.within_node),
+                event.get_queue(),
+            )
+        }) || last_position_by_stream
+            .get(&(event.node, event.get_queue()))
+            .is_some_and(|&last| last > event.position)
     });
 }
 

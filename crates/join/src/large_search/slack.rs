@@ -5,6 +5,13 @@ use crate::clocks::TraceEvent;
 use insitu_query::pattern::Sequence;
 use insitu_query::{Micros, Resolution};
 
+/// The most by which clocks can change the time between two events.
+#[derive(Clone, Copy)]
+pub(super) struct ClockErrors {
+    pub across_nodes: Micros,
+    pub within_node: Micros,
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct Slack {
     /// How far a `within` can reach beyond its duration.
@@ -35,7 +42,7 @@ pub(super) struct TraceSlack {
 
 impl TraceSlack {
     /// `events` are in time order.
-    pub fn new(sequence: &Sequence, events: &[TraceEvent], max_skew: Micros) -> TraceSlack {
+    pub fn new(sequence: &Sequence, events: &[TraceEvent], errors: ClockErrors) -> TraceSlack {
         let find_max = |get_distance: fn(Resolution) -> Micros| {
             let distances = events.iter().map(|event| get_distance(event.resolution));
             distances.max().unwrap_or(0)
@@ -58,8 +65,10 @@ impl TraceSlack {
                 .collect()
         });
         TraceSlack {
-            across_nodes: create_slack(max_skew.saturating_add(resolution)),
-            within_node: create_slack(resolution),
+            across_nodes: create_slack(
+                (errors.across_nodes.max(errors.within_node)).saturating_add(resolution),
+            ),
+            within_node: create_slack(errors.within_node.saturating_add(resolution)),
             max_certain_delay: find_max(|resolution| 0.max(-resolution.get_max_lead())),
             node_changes: node_changes.collect(),
         }

@@ -1,9 +1,14 @@
 //! A measured clock offset holds only for the times at which it was measured.
 
 use crate::{SKEW, create_context, create_event};
-use insitu_join::{ClockOffset, Clocks, OffsetPeriod, Verdict, find_match};
+use insitu_join::{
+    ClockOffset, Clocks, OffsetPeriod, TraceEvent, Verdict, find_match, measure_duration,
+};
+use insitu_model::facts::NO_STATED_DURATION;
 use insitu_query::syntax::parse_pattern;
 use insitu_query::time::{MILLISECOND, SECOND, Window};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
 #[test]
 fn close_events_are_certain_only_while_both_clocks_were_measured() {
@@ -18,6 +23,7 @@ fn close_events_are_certain_only_while_both_clocks_were_measured() {
             window,
         };
         Some(ClockOffset {
+            runs: Vec::new(),
             periods: windows.iter().map(create_period).collect(),
         })
     };
@@ -65,6 +71,7 @@ fn only_a_measurement_beyond_the_bound_adds_a_match() {
         let create_offset = |(low, high)| {
             let window = Window::ALL;
             Some(ClockOffset {
+                runs: Vec::new(),
                 periods: vec![OffsetPeriod { low, high, window }],
             })
         };
@@ -83,6 +90,7 @@ fn a_measurement_within_the_bound_removes_no_trace_by_an_absence() {
     let create_offset = |offset| {
         let (low, high, window) = (offset, offset, Window::ALL);
         Some(ClockOffset {
+            runs: Vec::new(),
             periods: vec![OffsetPeriod { low, high, window }],
         })
     };
@@ -128,7 +136,10 @@ fn match_with_offsets(seconds: [i64; 2], nodes: &[Periods<'_>]) -> Option<Verdic
             }],
             _ => periods.iter().map(create_period).collect(),
         };
-        Some(ClockOffset { periods })
+        Some(ClockOffset {
+            periods,
+            runs: Vec::new(),
+        })
     };
     let clocks = Clocks {
         skew: SKEW,
@@ -193,4 +204,70 @@ fn step_of_two_clocks_hides_no_match() {
         match_with_offsets([50, 20], &[stepped, stepped]),
         Some(Verdict::Possible)
     );
+}
+
+/// Bug 1804. The events are in two files of one node, and 70 of them need the search for large traces.
+#[test]
+fn step_between_the_events_of_one_node_hides_no_match_and_makes_no_false_one_certain() {
+    let patterns = [
+        "({a} then {b}) within 2s",
+        "{a} times 2 within 1s",
+        "({a} then {b}) after 2s",
+        "{b} then {a}",
+        "{a} and not (({a} then {b}) within 2s)",
+    ]
+    .map(|text| parse_pattern(text).unwrap());
+    for seed in 0..400 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let size = [-60, -3, 3, 60][rng.random_range(0..4)] * SECOND;
+        let mut times = Vec::from_iter((0..3).map(|_| rng.random_range(-3 * SECOND..3 * SECOND)));
+        times.sort_unstable();
+        let mut events =
+            Vec::from_iter(times.iter().zip(0..).map(|(&time, position)| TraceEvent {
+                stream: rng.random_range(0..2),
+                ..create_event(0, position, time, 1 << (position % 2))
+            }));
+        let filler_count = rng.random_range(0..2) * 70;
+        events.extend(
+            (0..filler_count)
+                .map(|index| create_event(0, 3 + index, (1_000 + 10 * index as i64) * SECOND, 1)),
+        );
+        let create_run = |since, until, offset| OffsetPeriod {
+            low: offset,
+            high: offset,
+            window: Window { since, until },
+        };
+        let runs = vec![
+            create_run(i64::MIN, SECOND / 2, 0),
+            create_run(size - SECOND / 2, i64::MAX, size),
+        ];
+        let mut logged = events.clone();
+        (logged.iter_mut()).for_each(|event| event.time += size * i64::from(event.time >= 0));
+        logged.sort_unstable();
+        let [steady, stepped] = [Vec::new(), runs].map(|runs| Clocks {
+            skew: SKEW,
+            offsets: vec![Some(ClockOffset {
+                periods: Vec::new(),
+                runs,
+            })],
+        });
+        for pattern in &patterns {
+            let [expected, verdict] =
+                [(&steady, &events), (&stepped, &logged)].map(|(clocks, events)| {
+                    Some(find_match(create_context(pattern, clocks), events)?.verdict)
+                });
+            let is_right = match expected {
+                Some(_) => verdict.is_some(),
+                None => verdict != Some(Verdict::Certain),
+            };
+            assert!(is_right, "seed {seed}: {verdict:?} for {pattern:?}");
+        }
+        let [expected, duration] =
+            [(&steady, &events), (&stepped, &logged)].map(|(clocks, events)| {
+                let mut events =
+                    Vec::from_iter(events.iter().map(|&event| (event, NO_STATED_DURATION)));
+                measure_duration(&mut events, clocks)
+            });
+        assert!(duration.min <= expected.min && expected.max <= duration.max);
+    }
 }

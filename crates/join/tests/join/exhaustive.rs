@@ -345,6 +345,7 @@ fn compare_with_exhaustive_search(has_after: bool, change_event: fn(TraceEvent) 
                 window: Window::ALL,
             };
             Some(ClockOffset {
+                runs: Vec::new(),
                 periods: vec![period],
             })
         });

@@ -17,7 +17,10 @@ tag_struct!(TraceEvent {
     6: resolution,
     7: is_unpaired,
 });
-tag_struct!(ClockOffset { 1: periods });
+tag_struct!(ClockOffset {
+    1: periods,
+    2: runs
+});
 tag_struct!(OffsetPeriod {
     1: low,
     2: high,

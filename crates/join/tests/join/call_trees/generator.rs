@@ -132,6 +132,7 @@ impl Request {
 
     pub fn get_clocks(&self) -> Clocks {
         let measure = |offset: &Micros| ClockOffset {
+            runs: Vec::new(),
             periods: vec![OffsetPeriod {
                 low: offset - 30,
                 high: offset + 20,
