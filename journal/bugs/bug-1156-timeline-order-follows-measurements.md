@@ -8,3 +8,4 @@
 - **Benchmark.** A repeat must have the same events, and only those of different nodes that are within 5 ms may swap.
 - **Test.** `known_issue_1156_near_events_of_two_nodes_have_one_order`.
 - **Proof.** A measured offset well below the events' logged distance must give one order, and one well above it the other. So some offset between them changes the order, and two right measurements of a clock at that offset fall on either side. Only a measurement that all coordinators share and never refine would be stable.
+- **Second attempt,** by a model that did not write the proof. Hysteresis would keep one coordinator's order stable, but not that of two. Ordering by logged times within the measurement's error only moves the boundary to that error. The proof stands.

@@ -59,6 +59,8 @@ pub struct ClockOffset {
     /// The times between the steps that the node has recorded, in the order of true time, each with the sum of the earlier
     /// steps as its offset. They overlap if the clock was set back. Empty without a step.
     pub runs: Vec<OffsetPeriod>,
+    /// When the node has seen its clock slewed fast, each with how far back and forward.
+    pub slews: Vec<OffsetPeriod>,
 }
 
 /// The offset was within `low..=high` throughout `window`.
@@ -70,6 +72,31 @@ pub struct OffsetPeriod {
 }
 
 impl ClockOffset {
+    pub fn new(periods: Vec<OffsetPeriod>) -> ClockOffset {
+        ClockOffset {
+            periods,
+            ..ClockOffset::default()
+        }
+    }
+
+    #[inline]
+    pub fn has_own_changes(&self) -> bool {
+        !self.runs.is_empty() || !self.slews.is_empty()
+    }
+
+    /// Bounds on how far the clock was slewed forward within `window`.
+    fn bound_slews(&self, window: Window) -> (Micros, Micros) {
+        let slews = self.slews.iter().filter(|it| it.window.overlaps(window));
+        slews.fold((0, 0), |(low, high), slew| {
+            let overlap = slew.window.intersect(window);
+            let max_size = overlap.until.saturating_sub(overlap.since) / MAX_SLEW_DIVISOR;
+            (
+                slew.low.max(-max_size).saturating_add(low),
+                slew.high.min(max_size).saturating_add(high),
+            )
+        })
+    }
+
     #[inline]
     pub fn find_period(&self, time: Micros) -> Option<&OffsetPeriod> {
         self.periods
@@ -171,6 +198,9 @@ pub struct Clocks {
 /// Exceeds the distance between any two timestamps of years 0 to 9999, and adding it to one cannot overflow.
 const MAX_SKEW: Micros = 1 << 61;
 
+/// The kernel slews a clock by less than one part in this many of the time that it shows.
+const MAX_SLEW_DIVISOR: Micros = 8;
+
 /// A ping makes no interval of offsets this wide. Only a step of a clock does.
 const MIN_STEP_WIDTH: Micros = 1_000_000;
 
@@ -188,7 +218,7 @@ pub(crate) struct ResolvedEvent {
     /// See [`Clocks::spans_step`].
     is_near_step: bool,
     has_several_periods: bool,
-    has_runs: bool,
+    has_own_changes: bool,
 }
 
 /// Bounds on the true time from one event to another.
@@ -248,7 +278,7 @@ impl Clocks {
             measured,
             is_near_step: offset.is_some_and(|offset| self.spans_step(offset)),
             has_several_periods: node_offset.is_some_and(|offset| offset.periods.len() > 1),
-            has_runs: node_offset.is_some_and(|offset| !offset.runs.is_empty()),
+            has_own_changes: node_offset.is_some_and(ClockOffset::has_own_changes),
         }
     }
 
@@ -336,33 +366,36 @@ impl Clocks {
         has_step || low.saturating_sub(high) > self.skew
     }
 
-    /// The most by which the steps of one node's clock can change the time between two of its `events`.
+    /// The most by which the steps and slews of one node's clock can change the time between two of its `events`.
     pub(crate) fn measure_own_steps<'a>(
         &self,
         events: impl Iterator<Item = &'a TraceEvent>,
     ) -> Micros {
-        // By node: the hull of its events' runs, and their number.
-        let mut hulls = BTreeMap::<u32, (OffsetPeriod, usize)>::new();
+        // By node: the hull of its events' times and of the offsets of their runs, and their number.
+        let mut hulls = BTreeMap::<u32, (&ClockOffset, OffsetPeriod, usize)>::new();
         for event in events {
-            let Some(offset) = self
-                .get_node_offset(event.node)
-                .filter(|it| !it.runs.is_empty())
-            else {
+            let offset = self.get_node_offset(event.node);
+            let Some(offset) = offset.filter(|offset| offset.has_own_changes()) else {
                 continue;
             };
-            let indexes = offset.list_run_indexes((event.get_start(), event.get_end()));
-            let runs = indexes.map(|index| offset.runs[index]);
-            if let Some(runs) = runs.reduce(|hull, run| hull.unite(&run)) {
-                let (hull, count) = hulls.entry(event.node).or_insert((runs, 0));
-                (*hull, *count) = (hull.unite(&runs), *count + 1);
-            }
+            let (since, until) = (event.get_start(), event.get_end());
+            let indexes = offset.list_run_indexes((since, until));
+            let (low, high) =
+                find_offset_range(indexes.map(|index| &offset.runs[index])).unwrap_or((0, 0));
+            let window = Window { since, until };
+            let period = OffsetPeriod { low, high, window };
+            let (_, hull, count) = hulls.entry(event.node).or_insert((offset, period, 0));
+            (*hull, *count) = (hull.unite(&period), *count + 1);
         }
-        let hulls = hulls.values().filter(|(_, count)| *count > 1);
-        let widths = hulls.map(|(hull, _)| hull.get_width().min(MAX_SKEW));
+        let hulls = hulls.values().filter(|(.., count)| *count > 1);
+        let widths = hulls.map(|(offset, hull, _)| {
+            let (low, high) = offset.bound_slews(hull.window);
+            hull.widen(-low, high).get_width().min(MAX_SKEW)
+        });
         widths.max().unwrap_or(0)
     }
 
-    /// Bounds on how far a node's clock was set forward from `first` to `second`, two of its events. They include 0, since
+    /// Bounds on how far a node's clock was set or slewed forward from `first` to `second`, two of its events. They include 0, since
     /// a pause of the machine can look like a step.
     #[cold]
     fn bound_own_steps(&self, first: &ResolvedEvent, second: &ResolvedEvent) -> (Micros, Micros) {
@@ -380,7 +413,15 @@ impl Clocks {
                 }
             }
         }
-        bounds
+        let (low, high) = offset.bound_slews(Window {
+            since: first.logged.0.min(second.logged.0),
+            until: first.logged.1.max(second.logged.1),
+        });
+        let (low, high) = match first.time <= second.time {
+            true => (low, high),
+            false => (-high, -low),
+        };
+        (bounds.0.saturating_add(low), bounds.1.saturating_add(high))
     }
 
     /// Whether some clock was measured further behind the reference clock than the bound.
@@ -434,7 +475,7 @@ impl Clocks {
         let is_one_node = first.node == second.node;
         let skew = self.skew.min(MAX_SKEW);
         let error = match is_one_node {
-            true if first.has_runs => self.bound_own_steps(first, second),
+            true if first.has_own_changes => self.bound_own_steps(first, second),
             true => (0, 0),
             false => (-skew, skew),
         };

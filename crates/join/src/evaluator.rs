@@ -222,7 +222,7 @@ fn describe_pair(first: &TraceEvent, second: &TraceEvent, clocks: &Clocks) -> St
         clocks.get_offset(second),
     ) {
         (true, ..) if clocks.measure_own_steps([first, second].into_iter()) > 0 => {
-            "one node, whose clock was stepped".into()
+            "one node, whose clock was corrected".into()
         }
         (true, ..) => "one node".into(),
         (_, Some(from), Some(to)) => {

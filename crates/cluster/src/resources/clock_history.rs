@@ -5,12 +5,12 @@
 use super::clock_movement::{ClockReading, MIN_JUMP};
 use super::clock_samples::{ClockSamples, DRIFT_MARGIN, PingTimes, VALIDITY};
 use super::clock_steps::ClockSteps;
-use crate::state_file::{decode_state_file, encode_state_file};
+use crate::state_file::{decode_state_file, write_state_file};
 use insitu_join::{ClockOffset, OffsetPeriod};
 use insitu_protocol::ClockMovement;
 use insitu_query::Micros;
 use insitu_query::time::Window;
-use insitu_trust::{Inventory, TrustError, Visibility, write_atomically};
+use insitu_trust::{Inventory, TrustError};
 use std::collections::BTreeMap;
 use std::path::Path;
 
@@ -161,10 +161,7 @@ impl ClockHistory {
         }
         own_steps.narrow_periods(&mut periods, caller.reference_changes);
         limit_periods(&mut periods);
-        (!periods.is_empty()).then_some(ClockOffset {
-            periods,
-            runs: Vec::new(),
-        })
+        (!periods.is_empty()).then_some(ClockOffset::new(periods))
     }
 
     /// An absent or damaged file gives an empty history, which only makes fewer matches certain.
@@ -197,11 +194,8 @@ impl ClockHistory {
                 let offset = samples.list_periods(now, None).pop()?;
                 Some((peer, (offset, samples.get_last_offset()?.2?)))
             }));
-        let write_file = |name, bytes: Vec<u8>| {
-            write_atomically(&directory.join(name), &bytes, Visibility::Public, false)
-        };
-        write_file(FILE_NAME, encode_state_file(&segments))?;
-        write_file(LAST_OFFSETS_FILE_NAME, encode_state_file(&last_offsets))
+        write_state_file(&directory.join(FILE_NAME), &segments)?;
+        write_state_file(&directory.join(LAST_OFFSETS_FILE_NAME), &last_offsets)
     }
 }
 
@@ -416,10 +410,7 @@ mod tests {
             window,
         };
         let caller = CallerClock {
-            offset: &ClockOffset {
-                runs: Vec::new(),
-                periods: vec![period],
-            },
+            offset: &ClockOffset::new(vec![period]),
             movement: None,
             reference_changes: &[],
         };

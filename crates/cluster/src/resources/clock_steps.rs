@@ -4,12 +4,13 @@
 //! clock that has none, and any other node discards the uncertainty that another node's step has left in its offset.
 
 use super::clock_movement::{ClockReading, MovementMeter};
-use crate::state_file::{decode_state_file, encode_state_file};
+use super::clock_slews::FastSlews;
+use crate::state_file::{decode_state_file, write_state_file};
 use insitu_join::{ClockOffset, OffsetPeriod};
 use insitu_protocol::runtime::Runtime;
 use insitu_query::Micros;
 use insitu_query::time::{MILLISECOND, SECOND, Window};
-use insitu_trust::{TrustError, Visibility, write_atomically};
+use insitu_trust::TrustError;
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 
@@ -35,6 +36,7 @@ const MIN_REPORTED_STEP: Micros = 10 * MILLISECOND;
 const MAX_REFERENCE_CHANGES: usize = 4;
 const MAX_RUN_COUNT: usize = 128;
 const FILE_NAME: &str = "clock-steps-v1";
+const SLEWS_FILE_NAME: &str = "clock-slews-v1";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ClockSteps {
@@ -45,6 +47,8 @@ pub(crate) struct ClockSteps {
     earlier_steps: Vec<Step>,
     #[serde(skip)]
     meter: MovementMeter,
+    #[serde(skip)]
+    pub fast_slews: FastSlews,
     /// The boot time and the total movement from which a slew is measured.
     #[serde(skip)]
     slew_start: Option<(Micros, Micros)>,
@@ -102,9 +106,13 @@ impl ClockSteps {
         boot_time: Option<(&str, Micros)>,
         time: Micros,
     ) {
+        let earlier = self.meter.reading;
         self.meter.add_sample(raw_time, time);
         if let Some((boot_id, boot_time)) = boot_time {
             self.add_sample(boot_id, boot_time, time);
+            if (self.runs.last()).is_some_and(|run| run.first_boot_time < boot_time) {
+                self.fast_slews.add_readings(earlier, self.meter.reading);
+            }
             self.record_slew(boot_time);
         }
     }
@@ -279,10 +287,7 @@ impl ClockSteps {
         });
         periods.retain(|period| period.window.since < period.window.until);
         periods.reverse();
-        ClockOffset {
-            periods,
-            runs: Vec::new(),
-        }
+        ClockOffset::new(periods)
     }
 
     /// The movements of this clock within `window` that [`Self::build_reference_offset`] keeps. Each has its times on the
@@ -403,21 +408,20 @@ impl ClockSteps {
 
     /// An absent or damaged file gives no samples, and so narrows nothing.
     pub fn load(directory: Option<&Path>, instance_id: u64) -> ClockSteps {
-        let bytes = directory.and_then(|directory| std::fs::read(directory.join(FILE_NAME)).ok());
+        let read_file = |name| std::fs::read(directory?.join(name)).ok();
         let mut steps: ClockSteps =
-            decode_state_file(&bytes.unwrap_or_default()).unwrap_or_default();
+            decode_state_file(&read_file(FILE_NAME).unwrap_or_default()).unwrap_or_default();
+        steps.fast_slews =
+            decode_state_file(&read_file(SLEWS_FILE_NAME).unwrap_or_default()).unwrap_or_default();
         steps.meter.reading.movement.instance_id = instance_id;
         steps
     }
 
     pub fn save(&self, directory: &Path) -> Result<(), TrustError> {
-        let bytes = encode_state_file(self);
-        write_atomically(
-            &directory.join(FILE_NAME),
-            &bytes,
-            Visibility::Public,
-            false,
-        )
+        if !self.fast_slews.is_empty() {
+            write_state_file(&directory.join(SLEWS_FILE_NAME), &self.fast_slews)?;
+        }
+        write_state_file(&directory.join(FILE_NAME), self)
     }
 }
 

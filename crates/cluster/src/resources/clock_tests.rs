@@ -3,8 +3,9 @@
 use super::clock_history::{CallerClock, ClockHistory};
 use super::clock_samples::{PingTimes, VALIDITY};
 use super::clock_steps::ClockSteps;
-use insitu_join::ClockOffset;
+use insitu_join::{ClockOffset, Clocks, MatchContext, TraceEvent, Verdict, find_match};
 use insitu_query::Micros;
+use insitu_query::syntax::parse_pattern;
 use insitu_query::time::{HOUR, MILLISECOND, SECOND, Window};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -281,5 +282,58 @@ fn pause_of_the_coordinator_is_no_step_of_the_reference() {
     let offsets = measure_offsets(&mut StdRng::seed_from_u64(0), &clocks, link, 200 * SECOND);
     for period in offsets.iter().flat_map(|offset| &offset.periods) {
         assert!(period.low.abs().max(period.high) < 2 * MILLISECOND);
+    }
+}
+
+/// Bugs 1804 and 2211.
+#[test]
+fn steps_and_slews_between_two_events_of_one_node_change_no_verdict_to_a_wrong_one() {
+    let pattern = parse_pattern("({a} then {b}) within 2s").unwrap();
+    for seed in 0..300 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let clock = Clock {
+            changes: generate_changes(rng, 20 * SECOND, 60 * SECOND),
+            ..generate_steady_clock(rng)
+        };
+        let mut node = Node::default();
+        for time in (0..70).map(|second| second * SECOND) {
+            if !clock.is_paused(time, time) {
+                node.take_sample(&clock, time);
+            }
+        }
+        let offset = ClockOffset {
+            runs: node.steps.list_runs(Window::ALL),
+            slews: node.steps.fast_slews.list_slews(Window::ALL),
+            ..Default::default()
+        };
+        let context = MatchContext {
+            pattern: &pattern,
+            window: Window::ALL,
+            settled_until: Micros::MAX,
+            deleted_times: &[],
+            has_gaps: false,
+            copies: Default::default(),
+            ambiguous_logs: &[],
+            clocks: &Clocks {
+                skew: 0,
+                offsets: vec![Some(offset)],
+            },
+        };
+        for start in (SECOND..65 * SECOND).step_by(300_001) {
+            for (elapsed, is_match) in [(1_980 * MILLISECOND, true), (2_020 * MILLISECOND, false)] {
+                let events = [0, 1].map(|index| TraceEvent {
+                    time: clock.read_time(start + index * elapsed),
+                    position: index as u64,
+                    steps: 1 << index,
+                    ..Default::default()
+                });
+                let verdict = find_match(context, &events).map(|found| found.verdict);
+                let wrong_verdict = (!is_match).then_some(Verdict::Certain);
+                assert!(
+                    verdict != wrong_verdict || clock.is_paused(start, start + elapsed),
+                    "seed {seed} at {start}: {verdict:?} for {clock:?}"
+                );
+            }
+        }
     }
 }

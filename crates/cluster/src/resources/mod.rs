@@ -6,6 +6,7 @@ pub(crate) mod cancelled_queries;
 pub(crate) mod clock_history;
 mod clock_movement;
 pub(crate) mod clock_samples;
+mod clock_slews;
 pub(crate) mod clock_steps;
 #[cfg(test)]
 mod clock_tests;

@@ -22,10 +22,9 @@ fn close_events_are_certain_only_while_both_clocks_were_measured() {
             high: MILLISECOND,
             window,
         };
-        Some(ClockOffset {
-            runs: Vec::new(),
-            periods: windows.iter().map(create_period).collect(),
-        })
+        Some(ClockOffset::new(
+            windows.iter().map(create_period).collect(),
+        ))
     };
     let pattern = parse_pattern("{a} then {b}").unwrap();
     for interrupted_node in 0..2 {
@@ -70,10 +69,7 @@ fn only_a_measurement_beyond_the_bound_adds_a_match() {
     ] {
         let create_offset = |(low, high)| {
             let window = Window::ALL;
-            Some(ClockOffset {
-                runs: Vec::new(),
-                periods: vec![OffsetPeriod { low, high, window }],
-            })
+            Some(ClockOffset::new(vec![OffsetPeriod { low, high, window }]))
         };
         let clocks = Clocks {
             skew: SKEW,
@@ -89,10 +85,7 @@ fn a_measurement_within_the_bound_removes_no_trace_by_an_absence() {
     let pattern = parse_pattern("{a} and not ({b} then {c})").unwrap();
     let create_offset = |offset| {
         let (low, high, window) = (offset, offset, Window::ALL);
-        Some(ClockOffset {
-            runs: Vec::new(),
-            periods: vec![OffsetPeriod { low, high, window }],
-        })
+        Some(ClockOffset::new(vec![OffsetPeriod { low, high, window }]))
     };
     for event_count in [1, 20] {
         let mut events =
@@ -136,10 +129,7 @@ fn match_with_offsets(seconds: [i64; 2], nodes: &[Periods<'_>]) -> Option<Verdic
             }],
             _ => periods.iter().map(create_period).collect(),
         };
-        Some(ClockOffset {
-            periods,
-            runs: Vec::new(),
-        })
+        Some(ClockOffset::new(periods))
     };
     let clocks = Clocks {
         skew: SKEW,
@@ -247,8 +237,8 @@ fn step_between_the_events_of_one_node_hides_no_match_and_makes_no_false_one_cer
         let [steady, stepped] = [Vec::new(), runs].map(|runs| Clocks {
             skew: SKEW,
             offsets: vec![Some(ClockOffset {
-                periods: Vec::new(),
                 runs,
+                ..Default::default()
             })],
         });
         for pattern in &patterns {

@@ -344,10 +344,7 @@ fn compare_with_exhaustive_search(has_after: bool, change_event: fn(TraceEvent) 
                 high: low + random.random_range(0..2) * 50 * MILLISECOND,
                 window: Window::ALL,
             };
-            Some(ClockOffset {
-                runs: Vec::new(),
-                periods: vec![period],
-            })
+            Some(ClockOffset::new(vec![period]))
         });
         let clocks = Clocks {
             offsets: offsets.collect(),

@@ -19,7 +19,8 @@ tag_struct!(TraceEvent {
 });
 tag_struct!(ClockOffset {
     1: periods,
-    2: runs
+    2: runs,
+    3: slews
 });
 tag_struct!(OffsetPeriod {
     1: low,

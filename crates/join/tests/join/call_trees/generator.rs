@@ -131,13 +131,12 @@ impl Request {
     }
 
     pub fn get_clocks(&self) -> Clocks {
-        let measure = |offset: &Micros| ClockOffset {
-            runs: Vec::new(),
-            periods: vec![OffsetPeriod {
+        let measure = |offset: &Micros| {
+            ClockOffset::new(vec![OffsetPeriod {
                 low: offset - 30,
                 high: offset + 20,
                 window: Window::ALL,
-            }],
+            }])
         };
         let offsets = self.offsets.iter();
         Clocks {
