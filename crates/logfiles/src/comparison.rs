@@ -2,7 +2,7 @@
 
 use crate::cache::Cache;
 use crate::cursor::FileCursor;
-use crate::decode::MAX_SMALL_CONTENT_LENGTH;
+use crate::decode::{Compression, MAX_SMALL_CONTENT_LENGTH};
 use crate::discovery::Member;
 use crate::error::ReadError;
 use crate::file::LogFile;
@@ -14,9 +14,12 @@ use std::cell::Cell;
 use std::cmp::Ordering;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// Up to this size, a compressed file is decoded at each listing while it is written.
 const SMALL_ARCHIVE_SIZE: u64 = 64 << 10;
+/// With several threads, xz writes nothing while it compresses a block, which can take a minute on a busy host.
+const MAX_XZ_PAUSE: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Copy)]
 pub(crate) struct ObservedFile<'a> {
@@ -238,11 +241,27 @@ impl ObservedFile<'_> {
             && plain.compression.is_none()
             && plain.prefix_hash.is_some()
             && (SMALL_ARCHIVE_SIZE..plain.stamp.size).contains(&archive.stamp.size)
-            && archive.stamp.is_recent()
             && plain.stamp.modified <= archive.stamp.changed
             && (archive.stamp.born.zip(plain.stamp.born)).is_none_or(|(own, other)| own >= other)
             && (have_same_base_name(&self.member.real_path, &source.member.real_path)
                 || (is_temporary_name(source.member.get_name())
                     && plain.stamp.changed <= archive.stamp.changed))
+            && (archive.stamp.is_recent() || self.is_paused_xz_archive())
+    }
+
+    /// Whether this is an xz archive without the footer of its stream, which has changed within [`MAX_XZ_PAUSE`].
+    fn is_paused_xz_archive(&self) -> bool {
+        let Fingerprint {
+            stamp, compression, ..
+        } = **self.fingerprint;
+        let lacks_footer = |file: Arc<LogFile>| {
+            let mut end = [0; 2];
+            let length = file.read_at(stamp.size.saturating_sub(2), &mut end);
+            // Null bytes may pad a finished stream.
+            length.is_ok_and(|length| length == 2) && &end != b"YZ" && end != [0; 2]
+        };
+        compression == Some(Compression::Xz)
+            && stamp.get_age() < MAX_XZ_PAUSE
+            && LogFile::open(&self.member.real_path).is_ok_and(lacks_footer)
     }
 }
