@@ -291,7 +291,7 @@ fn add_derived_fields<'a>(
         .map_or(0..0, |(_, range)| range.clone());
     let mut client_range = layout::add_request_fields(record, line);
     if header.is_level_leading {
-        error_context::add_fields(record, &line[header.message_start..]);
+        error_context::add_fields(record, &text[header.message_start..]);
     }
     if !header.is_level_leading
         && (client_range.is_none() || record.find_field(b"status").is_none())

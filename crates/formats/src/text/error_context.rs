@@ -8,7 +8,7 @@ use crate::tables::starts_with_any;
 use crate::text::layout::{add_request, split_request};
 use memchr::memmem;
 
-/// Adds the columns of `message`, which is the first line of an event after its level.
+/// Adds the columns of `message`, which is an event after its level. nginx writes them after any stack trace that it quotes.
 #[inline]
 pub fn add_fields<'a>(record: &mut Record<'a>, message: &'a [u8]) {
     let digit_count = skip_while(message, 0, |byte| byte.is_ascii_digit());
@@ -19,7 +19,7 @@ pub fn add_fields<'a>(record: &mut Record<'a>, message: &'a [u8]) {
             add_labelled_values(record, message)
         });
     } else if starts_with_any(message, &ERROR_COLUMN_LABELS) {
-        add_client_column(record, message);
+        add_client_column(record, &message[..find_any(message, 0, [b'\n'])]);
     }
 }
 
@@ -28,7 +28,7 @@ fn add_labelled_values<'a>(record: &mut Record<'a>, message: &'a [u8]) {
     let Some(start) = memmem::find(message, CONTEXT_LABELS[0].0.as_bytes()) else {
         return;
     };
-    let mut rest = message[start..].trim_ascii_end();
+    let mut rest = message[start..find_any(message, start, [b'\n'])].trim_ascii_end();
     for (label, name) in CONTEXT_LABELS {
         let Some(text) = rest.strip_prefix(label.as_bytes()) else {
             continue;

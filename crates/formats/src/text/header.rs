@@ -204,8 +204,8 @@ impl<'a> Header<'a> {
     /// Searches the first columns for one that starts with the event's timestamp. Returns whether it has a date.
     #[inline]
     fn find_time_column(&mut self, line: &'a [u8]) -> bool {
-        let (mut index, first_column) =
-            skip_client_columns(line).map_or((self.message_start, 0), |index| (index, 3));
+        let bracket = skip_client_columns(line).or_else(|| Some(find_user_column(line)?.end + 1));
+        let (mut index, first_column) = bracket.map_or((self.message_start, 0), |index| (index, 3));
         let (mut word_count, mut level, mut ids) = (0, None, None);
         for column_index in first_column..MAX_COLUMN_COUNT {
             index = skip_separators(line, index);
@@ -654,6 +654,25 @@ pub(super) fn skip_client_columns(line: &[u8]) -> Option<usize> {
     let end = skip_while(line, 0, |byte| byte.is_ascii_digit() || byte == b'.');
     (end <= MAX_ADDRESS_BYTES && line[0].is_ascii_digit() && line[end..].starts_with(b" - - ["))
         .then_some(end + b" - - ".len())
+}
+
+/// The user of `192.0.2.1 - USER [10/Jan/2027:…] "`. The client chooses that text, and the server escapes only its quotes.
+#[inline]
+pub(super) fn find_user_column(line: &[u8]) -> Option<Range<usize>> {
+    let is_address_byte = |byte: u8| byte.is_ascii_hexdigit() || matches!(byte, b'.' | b':');
+    let address_end = skip_while(line, 0, is_address_byte);
+    let rest = line[address_end..].strip_prefix(b" - ")?;
+    str::from_utf8(&line[..address_end])
+        .ok()?
+        .parse::<std::net::IpAddr>()
+        .ok()?;
+    let columns = rest[..memchr::memchr(b'"', rest)?].strip_suffix(b"] ")?;
+    let (user, time) = columns.split_at(memchr::memmem::rfind(columns, b" [")?);
+    // A dash for an absent value shows a layout with further columns.
+    let has_more_columns =
+        user.starts_with(b"- ") || user.ends_with(b" -") || user.starts_with(b"[");
+    let start = line.len() - rest.len();
+    (!has_more_columns && time.get(4) == Some(&b'/')).then_some(start..start + user.len())
 }
 
 /// A time of day counts only in the first columns, and a number since the epoch only in the first.

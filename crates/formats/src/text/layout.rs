@@ -209,6 +209,16 @@ pub fn add_request_fields<'a>(record: &mut Record<'a>, line: &'a [u8]) -> Option
             .find_map(|tail| tail.match_after(line, end, &mut captures))
             .unwrap_or(end);
     }
+    // The rows match backwards, so they split a user's name at its spaces.
+    if let Some(user) = super::header::find_user_column(line) {
+        for (slot, value) in &mut captures {
+            match slot.names[..] {
+                ["client"] => *value = &line[..user.start - " - ".len()],
+                ["user"] => *value = &line[user.clone()],
+                _ => {}
+            }
+        }
+    }
     add_captures(record, &captures);
     for columns in [&line[end..], &line[before.len()..headers_end]] {
         if !columns.is_empty() {

@@ -157,6 +157,10 @@ pub(super) fn find_separator(text: &[u8], start: usize) -> Option<usize> {
 fn find_plain_value_end(text: &[u8], start: usize) -> Option<usize> {
     let end = skip_alphanumeric(text, start, VALUE_PUNCTUATION);
     (text[end - 1] != b'.'
+        && !matches!(
+            text[end..],
+            [b',', b' ', b'0'..=b'9' | b'-', ..] | [b' ', b':', ..]
+        )
         && matches!(
             text[end..],
             [] | [b' ' | b']' | b')', ..] | [b',', b' ', ..]
@@ -301,6 +305,29 @@ fn cut_bare_value(text: &[u8], start: usize) -> Option<&[u8]> {
         }
         end += 1;
     }
-    let value = &text[start..end];
+    let value = &text[start..find_list_end(text, start..end).unwrap_or(end)];
     Some(value.strip_suffix(b".").unwrap_or(value))
+}
+
+/// The end of a list of numbers or addresses that starts with `first`, as nginx's `504, 200`, if only a pair or the line's end follows it.
+#[inline]
+fn find_list_end(text: &[u8], first: std::ops::Range<usize>) -> Option<usize> {
+    let skip_element = |start: usize| {
+        let end = skip_while(text, start, |byte| {
+            matches!(byte, b'0'..=b'9' | b'.' | b':' | b'-')
+        });
+        matches!(text[start..end], [b'0'..=b'9', ..] | [b'-']).then_some(end)
+    };
+    let mut end = first.end;
+    while let [b',', b' ', rest @ ..] | [b' ', b':', b' ', rest @ ..] = &text[end..] {
+        end = skip_element(text.len() - rest.len())?;
+    }
+    (end > first.end && skip_element(first.start) == Some(first.end)).then_some(())?;
+    let precedes_pair =
+        || text.get(skip_alphanumeric(text, end + 1, KEY_PUNCTUATION)) == Some(&b'=');
+    match text.get(end) {
+        None | Some(b'\n' | b'\r') => Some(end),
+        Some(b' ') if precedes_pair() => Some(end),
+        _ => None,
+    }
 }
