@@ -12,8 +12,10 @@ def check_behavior(is_control):
     logs = {
         "app/payment.log": [f"{format_milliseconds(add_seconds(arrival, 2))} WARN retrying request_id={request_id}"],
         "web/access.log": [
-            f'192.0.2.7 - - [{arrival:%d/%b/%Y:%H:%M:%S} +0000] "GET /orders HTTP/1.1" 502 111 "-" '
-            f'"curl/7.88.1" request_id={request_id}{duration}'
+            (
+                f'192.0.2.7 - - [{arrival:%d/%b/%Y:%H:%M:%S} +0000] "GET /orders HTTP/1.1" 502 111 "-" '
+                f'"curl/7.88.1" request_id={request_id}{duration}'
+            )
         ],
     }
     with Cluster(logs) as cluster:
