@@ -145,7 +145,7 @@ fn write_around_start(
     for (text, second) in writes(start) {
         append_text(&path, &text, start + second * SECOND);
     }
-    std::thread::sleep(Duration::from_millis(150));
+    std::thread::sleep(Duration::from_millis(1_000));
     (store, start)
 }
 
