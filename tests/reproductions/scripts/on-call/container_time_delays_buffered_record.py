@@ -1,4 +1,4 @@
-"""2242. A logger such as zap can buffer for 30 s. In a container, the flush dates its lines, so fast requests last long.
+"""2242. A logger such as zap can buffer for 30 s. In a container, the flush dates its lines, so requests last long.
 
 The control's runtime receives each line at once.
 """
