@@ -170,6 +170,11 @@ pub const LEVEL_ROWS: &[Row] = &[
     // MySQL 8 and PgBouncer.
     create_level_row(Level::Info, "{:number} [System] [MY-{}]"),
     create_level_row(Level::Info, "[{:number}] LOG"),
+    // NestJS.
+    create_level_row(Level::Info, "LOG [{:span}]"),
+    // logr's stdr, whose other records start with a verbosity.
+    create_level_row(Level::Error, "\"msg\"={:quoted} \"error\"={:rest}"),
+    create_level_row(Level::Error, "{:host}: \"msg\"={:quoted} \"error\"={:rest}"),
     // The diagnostics of PHP that have no level's name.
     create_level_row(Level::Warn, "PHP Deprecated:"),
     create_level_row(Level::Warn, "PHP Strict Standards:"),

@@ -191,6 +191,20 @@ impl<'a> Column<'a> {
                 && Level::parse_with_usage(column.text)
                     .is_some_and(|(_, usage)| !is_ordinary_word(usage))
         };
+        // spdlog writes `[logger] [level]` in lower case, and `trace` and `alert` also name loggers.
+        let is_bracketed_level = |next: Column<'_>| {
+            next.is_bracketed
+                && matches!(
+                    next.text,
+                    b"debug" | b"info" | b"warning" | b"error" | b"critical"
+                )
+        };
+        if self.is_bracketed
+            && matches!(found.name, b"trace" | b"alert" | b"notice")
+            && parse_next(self).is_some_and(is_bracketed_level)
+        {
+            return true;
+        }
         if usage != Usage::Plain {
             let columns = std::iter::successors(parse_next(self), |column| {
                 (column.is_bracketed || column.is_delimited).then(|| parse_next(column))?
