@@ -120,6 +120,7 @@ The history behind the code: each problem, the options with their numbers, and w
 - [Shares, earlier periods, the oldest lines and saved results](design/shares-and-order.md)
 - [Sign-in: the server signs for each person, and every agent checks it](design/sign-in.md)
 - [Route searches overloaded the hosts that were only slow](design/slow-hosts.md)
+- [A fault costs only its own time](design/healed-faults.md)
 - [Which nodes a first revision does not wait for](design/slow-nodes.md)
 - [Extracted fields, aliases and the units of durations](design/source-fields.md)
 - [Telling a stalled node from a slow one](design/stall-detection.md)

@@ -457,7 +457,7 @@ tag_enum!(ToCallee {
 pub struct End {
     /// The nodes that reached the stall timeout.
     pub stalled: Vec<NodeIndex>,
-    /// The nodes that stalled in an earlier query, and answered in this one.
+    /// The nodes that stalled in an earlier query or paused in this one, and then answered.
     pub recovered: Vec<NodeIndex>,
     /// Like `stalled`, for nodes that an earlier end has named to all. Only their peers are told again.
     pub still_stalled: Vec<NodeIndex>,

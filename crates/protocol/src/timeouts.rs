@@ -39,6 +39,8 @@ pub const SUSPECT_TIMEOUT: Duration = from_millis(20);
 pub const SLOW_DISK_WAIT: Duration = from_millis(50);
 /// The most by which the wait for a silent coordinator shortens the `stall_timeout` on the next one.
 pub const MAX_STALL_CREDIT: Duration = from_millis(200);
+/// An agent forgets that a node has stalled once no query and no ping has confirmed it for this long.
+pub const STALL_EXPIRY: Duration = Duration::from_secs(30);
 /// The least `stall_timeout`.
 pub const MIN_STALL_TIMEOUT: Duration = from_millis(20);
 
@@ -58,12 +60,18 @@ pub const ROUTE_HEDGE_DELAY: Duration = from_millis(150);
 /// `journal/design/slow-hosts.md` has the measurements.
 pub const ERRATIC_PING_DELAY: Duration = from_millis(80);
 pub const ERRATIC_PERIOD: Duration = Duration::from_secs(60);
-/// Replaces [`ROUTE_HEDGE_DELAY`] for an erratic peer, whose host each check would delay further.
+/// Replaces [`ROUTE_HEDGE_DELAY`] for an erratic peer, whose host each check would delay further. A few routes are
+/// still checked before the stall timeout.
 pub const ERRATIC_HEDGE_DELAY: Duration = Duration::from_secs(4);
 /// After a route has passed its check, a preferred one gets as long as that took, and at least this.
 pub const ROUTE_PREFERENCE_DELAY: Duration = from_millis(5);
 /// How long the first routes to a silent node are checked before all peers are, where that makes connections.
 pub const WIDE_SEARCH_DELAY: Duration = from_millis(300);
+/// The node's silence must also have reached this, so that a host that pauses for half a second gets no such connections.
+pub const WIDE_SEARCH_SILENCE: Duration = from_millis(600);
+/// The time that checks on new connections get before their node has stalled. It adds at most [`ROUTE_HEDGE_DELAY`] to
+/// the stall timeout.
+pub const NEW_ROUTE_TIMEOUT: Duration = from_millis(200);
 /// How long a node that has refused one route is awaited on the others.
 pub const REFUSAL_TIMEOUT: Duration = from_millis(400);
 pub const ROUTE_SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
@@ -108,7 +116,8 @@ pub const LATE_JOIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// Once a query has waited this long for a silent node or for its owners, it probes the other nodes, and repeats that.
 pub const PROBE_PERIOD: Duration = from_millis(120);
 
-/// How long a session outlives a link that closed without an end, so that a new relay finds the snapshot.
+/// How long a session outlives a link that closed without an end, so that a new relay finds the snapshot. A longer stall
+/// timeout extends it.
 pub const LINGER_DURATION: Duration = Duration::from_secs(10);
 /// A coordinator calls its nodes this often, which is twice within [`LINGER_DURATION`].
 pub const KEEPALIVE_PERIOD: Duration = Duration::from_secs(4);

@@ -1,4 +1,4 @@
-//! Keeps the revision that covers most, so that a final revision that the deadline cuts cannot lose its coverage.
+//! Keeps the revision that covers most, so that neither the deadline nor a fault takes its results from the final one.
 
 use insitu_model::coverage::{GapReason, NodeCoverage, NodeStatus};
 use insitu_model::record::{Record, Status, Summary};
@@ -17,7 +17,7 @@ impl BestRevision {
             return records;
         };
         if !summary.is_final {
-            if !matches!(self.0.last(), Some(Record::Summary(earlier)) if has_lost_coverage(earlier, summary))
+            if !matches!(self.0.last(), Some(Record::Summary(earlier)) if has_lost_coverage(earlier, summary) || has_lost_matches(earlier, summary))
             {
                 self.0.clone_from(&records);
             }
@@ -26,7 +26,10 @@ impl BestRevision {
         let mut earlier_records = std::mem::take(&mut self.0);
         match earlier_records.last_mut() {
             Some(Record::Summary(earlier))
-                if summary.status == Status::Truncated && has_lost_coverage(earlier, summary) =>
+                if summary.status == Status::Refused
+                    || (summary.status == Status::Truncated
+                        && has_lost_coverage(earlier, summary))
+                    || has_lost_matches(earlier, summary) =>
             {
                 finalize_summary(earlier, summary);
                 earlier_records
@@ -34,6 +37,24 @@ impl BestRevision {
             _ => records,
         }
     }
+}
+
+/// Whether `last` has fewer certain matches than `earlier`, has lost a node, and covers more of none.
+fn has_lost_matches(earlier: &Summary, last: &Summary) -> bool {
+    let earlier_nodes = index_nodes(earlier);
+    let mut has_lost_node = false;
+    let has_no_gain = |node: &NodeCoverage| {
+        earlier_nodes
+            .get(node.node.as_str())
+            .is_some_and(|earlier_node| {
+                has_lost_node |= rank_coverage(node) < rank_coverage(earlier_node);
+                rank_coverage(node) <= rank_coverage(earlier_node)
+                    && (node.status.is_failed() || !earlier_node.status.is_failed())
+            })
+    };
+    last.count.certain < earlier.count.certain
+        && last.coverage.nodes.iter().all(has_no_gain)
+        && has_lost_node
 }
 
 /// Whether `last` has had no time for the data of at least as many nodes as it adds to `earlier`.
@@ -72,7 +93,10 @@ fn finalize_summary(earlier: &mut Summary, last: &Summary) {
     for node in nodes.filter(|node| node.status == NodeStatus::Pending) {
         let last_node = last_nodes.get(node.node.as_str());
         let reason = last_node
-            .filter(|last_node| last_node.status == NodeStatus::Missing)
+            .filter(|last_node| {
+                last_node.status == NodeStatus::Missing
+                    || (last_node.status == NodeStatus::Partial && last.status == Status::Partial)
+            })
             .and_then(|last_node| last_node.reason)
             .unwrap_or(GapReason::Deadline);
         let reasons = node.gaps.iter_mut().map(|gap| &mut gap.reason);
@@ -88,7 +112,9 @@ fn finalize_summary(earlier: &mut Summary, last: &Summary) {
     }
     earlier.revision = last.revision;
     earlier.is_final = true;
-    earlier.status = last.status;
-    earlier.reason.clone_from(&last.reason);
+    if last.status >= Status::Truncated {
+        earlier.status = Status::Truncated;
+        earlier.reason.clone_from(&last.reason);
+    }
     earlier.stats.clone_from(&last.stats);
 }

@@ -34,6 +34,8 @@ use tokio::time::Instant;
 
 /// The memory for kept replies is nearly full if less than its capacity divided by this is free.
 const MIN_FREE_MEMORY_DIVISOR: u64 = 8;
+/// If more nodes have paused in one query, the cause is not their hosts, and its end does not name them.
+const MAX_PAUSED_NODES: usize = 32;
 
 pub(super) struct Calls {
     session: Arc<Session>,
@@ -250,6 +252,28 @@ impl Calls {
         calls.flat_map(|open| open.blocks.iter().map(|(block, _)| block))
     }
 
+    /// The kept replies of `target` to the later rounds whose task passes `is_selected`, newest first. The next pass has
+    /// them too.
+    pub fn retain_earlier_blocks(
+        &mut self,
+        target: &Target,
+        is_selected: impl Fn(&Task) -> bool,
+    ) -> Vec<Block> {
+        let mut blocks = Vec::new();
+        for open in self.calls.values_mut().rev() {
+            if open.call.mode == CallMode::Later
+                && is_selected(&open.call.task)
+                && open.has_target(target)
+            {
+                let mut kept = open.blocks.iter().map(|(block, _)| block);
+                let block = kept.find(|block| block.nodes.contains(&target.node));
+                open.is_used |= block.is_some();
+                blocks.extend(block.cloned());
+            }
+        }
+        blocks
+    }
+
     /// The nodes that owe a reply to `task`.
     pub fn list_outstanding_nodes(&self, task: &Task) -> impl Iterator<Item = NodeIndex> {
         let calls = self.calls.values().filter(|open| open.call.task == *task);
@@ -418,9 +442,15 @@ impl Calls {
         self.discarded_reply_counts.values().any(|&count| count > 1)
     }
 
-    /// Records what an owner has found out about `node`.
+    /// Records what an owner has found out about `node`. No call stays open to show the end of a stall or of an outage, so
+    /// the next pass asks such a node again.
     pub fn add_loss(&mut self, node: NodeIndex, reason: GapReason) {
-        self.nodes.add_loss(node, reason);
+        match reason {
+            GapReason::Stalled | GapReason::Unreachable => {
+                self.nodes.add_temporary_loss(node, reason);
+            }
+            _ => self.nodes.add_loss(node, reason),
+        }
         self.tree.add_ineligible_node(node);
     }
 
@@ -443,16 +473,21 @@ impl Calls {
     }
 
     fn build_end(&self) -> End {
-        let mut end = End::default();
+        let (mut end, mut paused_nodes) = (End::default(), Vec::new());
+        let stalled_nodes = self.session.resources.peers.list_announced_nodes();
         for node in 0..self.session.get_nodes().len() as NodeIndex {
             if self.nodes.is_stalled(node) {
                 end.stalled.push(node);
-            } else if self.nodes.get_loss(node).is_none()
-                && self.nodes.has_answered(node)
-                && self.session.resources.peers.is_stalled(node)
-            {
-                end.recovered.push(node);
+            } else if self.nodes.get_loss(node).is_none() && self.nodes.has_answered(node) {
+                if stalled_nodes.contains(&node) {
+                    end.recovered.push(node);
+                } else if self.nodes.has_paused(node) && !self.tree.has_detour(node) {
+                    paused_nodes.push(node);
+                }
             }
+        }
+        if paused_nodes.len() <= MAX_PAUSED_NODES {
+            end.recovered.append(&mut paused_nodes);
         }
         end
     }

@@ -1,7 +1,9 @@
 //! What one query knows of each node: the calls that it has yet to answer, and its health. No I/O.
 
 use insitu_model::coverage::GapReason;
-use insitu_protocol::timeouts::{MAX_ROUND_TIMEOUT, RECOVERY_SILENCE, ROUND_TIMEOUT};
+use insitu_protocol::timeouts::{
+    MAX_ROUND_TIMEOUT, RECOVERY_SILENCE, ROUND_TIMEOUT, ROUTE_HEDGE_DELAY,
+};
 use insitu_protocol::{Liveness, NodeIndex, Urgency};
 use smallvec::SmallVec;
 use std::time::Duration;
@@ -16,7 +18,7 @@ const MAX_HEALTHY_LATENCY_FACTOR: u32 = 10;
 /// A silence that ends within this many times the median is usual on such hosts.
 const USUAL_SILENCE_FACTOR: u32 = 4;
 
-/// In decreasing order of how long a query waits for the node. Only `Lost` is permanent.
+/// In decreasing order of how long a query waits for the node. Only `Lost` can be permanent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Health {
     /// The query is urgent until a revision covers all such nodes.
@@ -30,7 +32,7 @@ pub(super) enum Health {
     Silent,
     /// See [`Liveness::Stalled`].
     Stalled,
-    /// It cannot answer any more.
+    /// It cannot answer any more, or an owner has lost it in this pass.
     Lost,
 }
 
@@ -68,6 +70,10 @@ pub(super) struct NodeTable {
 #[derive(Clone, Default)]
 struct NodeState {
     loss: Option<GapReason>,
+    /// `loss` ends with the current pass.
+    is_loss_temporary: bool,
+    /// A silence of [`ROUTE_HEDGE_DELAY`] has ended.
+    has_paused: bool,
     /// Oldest first.
     outstanding: SmallVec<[OutstandingCall; 1]>,
     /// It has answered or advanced since [`NodeTable::clear_progress`].
@@ -154,7 +160,11 @@ impl NodeTable {
         };
         match std::mem::replace(&mut call.liveness, liveness) {
             Liveness::Responsive => call.silent_since = Instant::now(),
-            _ => state.has_recovered |= call.silent_since.elapsed() >= RECOVERY_SILENCE,
+            _ => {
+                let silence = call.silent_since.elapsed();
+                state.has_recovered |= silence >= RECOVERY_SILENCE;
+                state.has_paused |= silence >= ROUTE_HEDGE_DELAY;
+            }
         }
     }
 
@@ -210,7 +220,18 @@ impl NodeTable {
     }
 
     pub fn add_loss(&mut self, node: NodeIndex, reason: GapReason) {
-        self.nodes[node as usize].loss.get_or_insert(reason);
+        let state = &mut self.nodes[node as usize];
+        if std::mem::take(&mut state.is_loss_temporary) || state.loss.is_none() {
+            state.loss = Some(reason);
+        }
+    }
+
+    /// Like [`NodeTable::add_loss`], until [`NodeTable::add_pass`].
+    pub fn add_temporary_loss(&mut self, node: NodeIndex, reason: GapReason) {
+        let state = &mut self.nodes[node as usize];
+        if state.loss.is_none() {
+            (state.loss, state.is_loss_temporary) = (Some(reason), true);
+        }
     }
 
     pub fn get_loss(&self, node: NodeIndex) -> Option<GapReason> {
@@ -235,6 +256,9 @@ impl NodeTable {
     }
 
     pub fn add_pass(&mut self, pending_nodes: Vec<NodeIndex>) {
+        for state in (self.nodes.iter_mut()).filter(|state| state.is_loss_temporary) {
+            (state.loss, state.is_loss_temporary) = (None, false);
+        }
         for &node in &pending_nodes {
             self.nodes[node as usize].was_late = true;
         }
@@ -299,6 +323,11 @@ impl NodeTable {
     /// See [`Health::Recovered`], which a worse health hides.
     pub fn has_recovered(&self, node: NodeIndex) -> bool {
         self.nodes[node as usize].has_recovered
+    }
+
+    /// Whether `node` has answered after a silence that is long enough to start a route search.
+    pub fn has_paused(&self, node: NodeIndex) -> bool {
+        self.nodes[node as usize].has_paused
     }
 
     /// Whether `node` has stalled, also if it was lost for that.

@@ -205,7 +205,11 @@ impl Pass<'_> {
         // A node that has moved answers probes on the link to its old agent, and no pull on a new link.
         if self.calls.unreached_round_count > MAX_UNREACHED_ROUNDS {
             for node in nodes {
-                self.calls.add_loss(node, GapReason::Unreachable);
+                let reason = match self.session.resources.peers.is_stalled(node) {
+                    true => GapReason::Stalled,
+                    false => GapReason::Unreachable,
+                };
+                self.calls.add_loss(node, reason);
                 self.remove_node(node);
             }
             return;

@@ -134,6 +134,22 @@ impl Pass<'_> {
         arguments: impl IntoIterator<Item = (NodeIndex, O::Argument)>,
         is_oversized: fn(&Block) -> bool,
     ) -> (Reply<O::Output>, Vec<Vec<NodeIndex>>) {
+        let (reply, oversized_branches, unanswered) = self
+            .gather_available(operator, arguments, is_oversized)
+            .await;
+        for node in unanswered {
+            self.remove_node(node);
+        }
+        (reply, oversized_branches)
+    }
+
+    /// Like [`Pass::gather_fitting`], but also returns the nodes that gave no reply, which the caller must remove.
+    pub async fn gather_available<O: Operator>(
+        &mut self,
+        operator: O,
+        arguments: impl IntoIterator<Item = (NodeIndex, O::Argument)>,
+        is_oversized: fn(&Block) -> bool,
+    ) -> (Reply<O::Output>, Vec<Vec<NodeIndex>>, Vec<NodeIndex>) {
         let mode = match std::mem::replace(&mut self.has_first_round, true) {
             true => CallMode::Later,
             false => CallMode::First,
@@ -144,10 +160,12 @@ impl Pass<'_> {
         };
         let mut merger = ReplyMerger::new(operator, self.session.inventory.clone());
         let targets = self.build_targets(arguments);
-        for node in self.collect_replies(&request, targets, &mut merger).await {
-            self.remove_node(node);
-        }
-        (merger.reply, request.oversized_branches.into_inner())
+        let unanswered = self.collect_replies(&request, targets, &mut merger).await;
+        (
+            merger.reply,
+            request.oversized_branches.into_inner(),
+            unanswered,
+        )
     }
 
     /// Like [`Pass::gather_fitting`] for a later round, but only with the replies that an earlier pass has kept. Also returns

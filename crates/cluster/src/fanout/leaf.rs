@@ -1,11 +1,12 @@
 //! The branch of one node, whose logs no other node has.
 //!
 //! A relay returns a node that it does not reach to its caller. Only the root of a tree searches for another route, and
-//! only the root finds a node's network stalled, unless the node is erratic.
+//! only the root finds a node's network stalled. The exception is an erratic node, whose call a relay keeps while the
+//! routes through a peer and through the coordinator are silent too.
 
 use super::link::{Signals, call_route};
 use super::route_search::{Search, SearchCause, SearchResult};
-use super::routes::Detour;
+use super::routes::{Detour, SearchState};
 use super::{Route, Tree, Updates};
 use crate::liveness::{Contact, Detector, Observation};
 use futures::future::OptionFuture;
@@ -24,6 +25,8 @@ use tokio::time::Instant;
 
 /// A call that has failed on this many routes that passed their checks is not repeated.
 const MAX_DETOUR_COUNT: u32 = 3;
+/// The share of the stall timeout after which other routes to an erratic node are checked, beside its call.
+const ERRATIC_CHECK_SHARE: f64 = 0.7;
 
 struct Leaf {
     tree: Arc<Tree>,
@@ -195,18 +198,32 @@ impl Leaf {
                 let failure = RouteFailure::Silent(to_micros(silence));
                 return Some(Update::from_returned(self.node, failure));
             }
-            if !is_kept && self.search.is_none() && silence >= self.next_search_silence {
+            let is_due =
+                !is_kept || silence >= tree.host.get_stall_timeout().mul_f64(ERRATIC_CHECK_SHARE);
+            if is_due && self.search.is_none() && silence >= self.next_search_silence {
                 self.next_search_silence = silence + self.get_hedge_delay();
-                self.start_search();
+                match tree.is_root() {
+                    true => self.start_search(),
+                    false => self.search = Some(tree.check_other_routes(self.node)),
+                }
             }
         }
-        // A killed agent refuses every route, except those whose forwarder is itself silent.
+        // A killed agent refuses every route, except those whose forwarder is itself silent. One error may be a reset, or
+        // a forwarder's timeout.
         let refusal_timeout = REFUSAL_TIMEOUT + 3 * self.round_trip;
-        if self.has_refusal && self.route.is_none() && silence >= refusal_timeout {
-            tree.host.get_routes().record_refusal(self.node);
+        let routes = tree.host.get_routes();
+        if self.has_refusal
+            && self.route.is_none()
+            && silence >= refusal_timeout
+            && routes.get_search_state(self.node) == SearchState::MostlyRefused
+        {
+            routes.record_refusal(self.node);
             return Some(Update::from_lost([self.node], GapReason::Unreachable));
         }
         let stall_timeout = tree.host.get_stall_timeout();
+        if silence >= stall_timeout && self.is_verdict_postponed(silence - stall_timeout) {
+            return None;
+        }
         let liveness = self.update_liveness(Observation {
             silence,
             known_silence: match (tree.is_root() || self.is_kept())
@@ -226,6 +243,17 @@ impl Leaf {
             Liveness::Stalled => peers.add_stalled_node(self.node, stall_timeout),
         }
         Some(Update::from_liveness(self.node, liveness))
+    }
+
+    /// Whether the search is about to find a route, although the silence exceeds the stall timeout by `excess`.
+    fn is_verdict_postponed(&self, excess: Duration) -> bool {
+        let routes = self.tree.host.get_routes();
+        self.detector.get_liveness() != Liveness::Stalled
+            && self.search.is_some()
+            && self.tree.has_costly_searches()
+            && (routes.get_search_state(self.node) == SearchState::Answered
+                || (excess < self.round_trip + ROUTE_HEDGE_DELAY
+                    && routes.has_new_checks(self.node)))
     }
 
     /// The route has failed with an error, which may be a firewall's or a forwarder's.
@@ -254,6 +282,8 @@ impl Leaf {
             let failure = RouteFailure::Silent(to_micros(self.detector.get_silence()));
             return Some(Update::from_returned(self.node, failure));
         }
+        // A timeout takes seconds, so the call may be repeated after each.
+        self.detour_count = self.detour_count.saturating_sub(1);
         self.abandon_route();
         None
     }
@@ -269,6 +299,8 @@ impl Leaf {
     fn accept_search_result(&mut self, result: SearchResult) -> Option<Update> {
         self.search = None;
         match result {
+            // Either the link is broken, or this relay cannot tell.
+            _ if !self.tree.is_root() => self.accept_connection_timeout(),
             SearchResult::Refused if self.route.is_none() => {
                 Some(Update::from_lost([self.node], GapReason::Unreachable))
             }
@@ -287,7 +319,7 @@ impl Leaf {
     fn start_search(&mut self) {
         let cause = match self.has_refusal {
             true => SearchCause::Refusal,
-            false => SearchCause::Silence,
+            false => SearchCause::Silence(self.detector.get_silence().max(self.earlier_silence)),
         };
         self.search = Some(self.tree.search_route(self.node, cause));
     }

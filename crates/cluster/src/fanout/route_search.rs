@@ -1,7 +1,7 @@
 //! Finds a route to a node that its usual one does not reach.
 
 use super::route_sweep::sweep_deferred_nodes;
-use super::routes::{Admission, Detour, Forwarder, RouteChecker};
+use super::routes::{Admission, Detour, Forwarder, RouteChecker, SearchState};
 use super::{Route, Topology};
 use futures::future::{BoxFuture, Shared};
 use futures::stream::FuturesUnordered;
@@ -13,10 +13,14 @@ use insitu_protocol::timeouts::{
     ROUTE_SEARCH_TIMEOUT,
 };
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
+
+/// The peers that one search checks at once, while many nodes are silent.
+const SAMPLED_PEER_COUNT: usize = 2;
 
 #[derive(Clone, Copy)]
 pub(super) enum SearchResult {
@@ -32,12 +36,15 @@ pub(super) type Search = Shared<BoxFuture<'static, SearchResult>>;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum SearchCause {
     Refusal,
-    Silence,
+    /// With its duration so far.
+    Silence(Duration),
 }
 
 /// When a search checks all peers as forwarders, if its first routes have not answered.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Widening {
+    /// After half of [`ROUTE_HEDGE_DELAY`].
+    Prompt,
     After(Duration),
     /// The sweep does that if they stay silent for [`ERRATIC_HEDGE_DELAY`].
     Deferred,
@@ -73,6 +80,13 @@ impl FirstRoutes {
             other_routes,
         }
     }
+
+    /// Adds the route through `forwarder`, if only the direct one would be checked on existing connections.
+    pub fn add_forwarder(&mut self, forwarder: Option<NodeIndex>) {
+        if let ([usual_route], Some(forwarder)) = (&self.grid_routes[..], forwarder) {
+            (self.grid_routes).push(Route::new_forwarded(usual_route.node, forwarder));
+        }
+    }
 }
 
 /// Starts a search that checks `first_routes`, or joins the running one for their node. It outlives its query, so that a
@@ -98,15 +112,19 @@ pub(super) fn search_route(
     checker.spawn_search(Box::pin(async move {
         let mut checks = Checks::new(&own_checker, node);
         checks.start_first_checks(&first_routes, has_mass_failure.then_some(cause));
+        if widening != Widening::Prompt && own_checker.get_routes().admit_sample() {
+            checks.check_sampled_peers();
+        }
         let search = checks.find_route(&first_routes.other_routes, widening);
         let duration = match widening {
-            Widening::After(_) => ROUTE_SEARCH_TIMEOUT,
+            Widening::Prompt | Widening::After(_) => ROUTE_SEARCH_TIMEOUT,
             Widening::Deferred => ERRATIC_HEDGE_DELAY,
         };
         let result = timeout(duration, search).await;
         let result = result.unwrap_or(SearchResult::Silent);
         let routes = own_checker.get_routes();
         routes.searches.lock().remove(&node);
+        routes.set_search_state(node, SearchState::Silent);
         match result {
             SearchResult::Found(detour) => {
                 routes.record_answer(node);
@@ -129,6 +147,23 @@ pub(super) fn search_route(
     search
 }
 
+/// Finds the first of `routes` that works, without a budget or a record. Dropping the result ends the checks.
+pub(super) fn check_routes(checker: Arc<dyn RouteChecker>, routes: Vec<Route>) -> Search {
+    let search = async move {
+        let started = Instant::now();
+        let check_route = |route| checker.check_route(route).map(move |works| (route, works));
+        let mut results = FuturesUnordered::from_iter(routes.into_iter().map(check_route));
+        while let Some((route, works)) = results.next().await {
+            if works {
+                let round_trip = started.elapsed();
+                return SearchResult::Found(Detour { route, round_trip });
+            }
+        }
+        SearchResult::Refused
+    };
+    search.boxed().shared()
+}
+
 fn defer_node(checker: &Arc<dyn RouteChecker>, node: NodeIndex) {
     if checker.get_routes().defer_node(node) {
         checker.spawn_search(sweep_deferred_nodes(checker.clone()).boxed());
@@ -146,6 +181,9 @@ struct Checks<'a> {
     routes: Vec<Route>,
     /// The indexes of the routes without a result.
     pending: BTreeSet<usize>,
+    /// The indexes of the routes from [`Checks::check_sampled_peers`].
+    sampled: Range<usize>,
+    has_answer: bool,
     /// Each is a route's index, and its round trip if it works.
     results: FuturesUnordered<BoxFuture<'a, (usize, Option<Duration>)>>,
 }
@@ -157,6 +195,8 @@ impl<'a> Checks<'a> {
             node,
             routes: Vec::new(),
             pending: BTreeSet::new(),
+            sampled: 0..0,
+            has_answer: false,
             results: FuturesUnordered::new(),
         }
     }
@@ -179,6 +219,7 @@ impl<'a> Checks<'a> {
 
     async fn find_route(mut self, other_routes: &[Route], widening: Widening) -> SearchResult {
         let delay = match widening {
+            Widening::Prompt => ROUTE_HEDGE_DELAY / 2,
             Widening::After(delay) => delay,
             Widening::Deferred => Duration::MAX,
         };
@@ -195,6 +236,9 @@ impl<'a> Checks<'a> {
                 false => SearchResult::Silent,
             };
         };
+        if self.sampled.contains(&index) {
+            (self.checker.get_routes()).add_proven_forwarder(self.routes[index].forwarder);
+        }
         // After a pause of the node all routes answer at once, and the fastest is no better than the usual one.
         let preference_delay = round_trip.clamp(ROUTE_PREFERENCE_DELAY, ROUTE_HEDGE_DELAY);
         let find_preferred = async {
@@ -248,6 +292,16 @@ impl<'a> Checks<'a> {
         Some(answer)
     }
 
+    /// Many silent nodes often share one broken link, which nearly any peer avoids. Each search takes other peers.
+    fn check_sampled_peers(&mut self) {
+        let peers = self.checker.list_responsive_peers();
+        let first_index = self.node as usize * SAMPLED_PEER_COUNT % peers.len().max(1);
+        let sample = peers.into_iter().cycle().skip(first_index);
+        self.sampled.start = self.routes.len();
+        self.check_forwarders(sample.take(SAMPLED_PEER_COUNT).map(Some));
+        self.sampled.end = self.routes.len();
+    }
+
     /// Returns whether any of them is new.
     fn check_proven_forwarders(&mut self) -> bool {
         self.check_forwarders(self.checker.get_routes().list_proven_forwarders(self.node))
@@ -273,6 +327,7 @@ impl<'a> Checks<'a> {
         let check = self.checker.check_route(route);
         let result = check.map(move |works| (index, works.then(|| started.elapsed())));
         self.results.push(result.boxed());
+        self.report_state();
     }
 
     /// Like [`Checks::receive_answer`] for at most `duration`. It also checks the forwarders that are proven meanwhile.
@@ -295,9 +350,25 @@ impl<'a> Checks<'a> {
         loop {
             let (index, round_trip) = self.results.next().await?;
             self.pending.remove(&index);
+            self.has_answer |= round_trip.is_some();
+            self.report_state();
             if let Some(round_trip) = round_trip {
                 return Some((index, round_trip));
             }
         }
+    }
+
+    /// Compares the failed routes with the silent ones. In a tie the direct route decides, which has no forwarder to fail.
+    fn report_state(&self) {
+        let is_direct = |&index: &usize| self.routes[index].forwarder.is_none();
+        let silent_weight =
+            2 * self.pending.len() + usize::from(self.pending.iter().any(is_direct));
+        let failed_weight = 2 * (self.routes.len() - self.pending.len());
+        let state = match failed_weight >= silent_weight {
+            _ if self.has_answer => SearchState::Answered,
+            true => SearchState::MostlyRefused,
+            false => SearchState::Silent,
+        };
+        (self.checker.get_routes()).set_search_state(self.node, state);
     }
 }

@@ -5,7 +5,9 @@ use super::route_search::Search;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use insitu_protocol::NodeIndex;
-use insitu_protocol::timeouts::{DETOUR_EXPIRY, WIDE_SEARCH_PERIOD};
+use insitu_protocol::timeouts::{
+    DETOUR_EXPIRY, NEW_ROUTE_TIMEOUT, ROUTE_SWEEP_PERIOD, WIDE_SEARCH_PERIOD,
+};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -19,6 +21,10 @@ const MAX_WIDE_CHECKS: usize = 900;
 const MAX_PROVEN_FORWARDERS: usize = 4;
 /// More nodes than this with a running search or a refusal are a mass failure.
 const MAX_ISOLATED_FAILURES: usize = 32;
+/// More searches than this at once have another cause than one slow host.
+const MAX_ISOLATED_SEARCHES: usize = 4;
+/// The searches that may check a sample of the peers in one [`ROUTE_SWEEP_PERIOD`].
+const MAX_SAMPLES: usize = 8;
 
 /// `None` is the direct route.
 pub(super) type Forwarder = Option<NodeIndex>;
@@ -63,6 +69,12 @@ struct State {
     last_forwarders: BTreeMap<NodeIndex, Forwarder>,
     /// The latest ones that have reached a node in place of the peers of both. Other nodes often share its network.
     proven_forwarders: VecDeque<Forwarder>,
+    /// When the latest of them was added.
+    proof_time: Option<Instant>,
+    /// The starts of the latest searches that have checked a sample of the peers.
+    sample_times: Vec<Instant>,
+    /// Without those that are [`SearchState::Silent`].
+    search_states: BTreeMap<NodeIndex, SearchState>,
     /// The nodes that have refused a connection and sent nothing since, each with the end of its last refused search.
     refusals: BTreeMap<NodeIndex, Option<Instant>>,
     /// The start of each wide search that is running or has failed.
@@ -72,6 +84,16 @@ struct State {
     deferred_nodes: BTreeSet<NodeIndex>,
     sweep_times: BTreeMap<NodeIndex, Instant>,
     is_sweep_running: bool,
+}
+
+/// What the running search for a node has found so far.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum SearchState {
+    Silent,
+    /// Most of its routes have failed with an error.
+    MostlyRefused,
+    /// A route works, and the search waits for a preferred one.
+    Answered,
 }
 
 /// The answer to a search that would check all peers as forwarders.
@@ -155,6 +177,42 @@ impl Routes {
         search_count + self.state.lock().refusals.len() > MAX_ISOLATED_FAILURES
     }
 
+    fn has_many_searches(&self) -> bool {
+        self.searches.lock().len() > MAX_ISOLATED_SEARCHES
+    }
+
+    /// Whether a new search may check a sample of the peers.
+    pub(super) fn admit_sample(&self) -> bool {
+        let has_many_searches = self.has_many_searches();
+        let times = &mut self.state.lock().sample_times;
+        times.retain(|time| time.elapsed() < ROUTE_SWEEP_PERIOD);
+        let is_admitted = has_many_searches && times.len() < MAX_SAMPLES;
+        times.extend(is_admitted.then(Instant::now));
+        is_admitted
+    }
+
+    /// Whether the search for `node` has started checks on new connections within [`NEW_ROUTE_TIMEOUT`].
+    pub(super) fn has_new_checks(&self, node: NodeIndex) -> bool {
+        // Many wide searches start one after another, and a forwarder that one of them proves serves all.
+        let is_isolated = !self.has_many_searches();
+        let state = self.state.lock();
+        let wide_search = state.wide_searches.get(&node).filter(|_| is_isolated);
+        let mut times = wide_search.into_iter().chain(&state.proof_time);
+        times.any(|time| time.elapsed() < NEW_ROUTE_TIMEOUT)
+    }
+
+    pub(super) fn set_search_state(&self, node: NodeIndex, search_state: SearchState) {
+        let states = &mut self.state.lock().search_states;
+        match search_state {
+            SearchState::Silent => states.remove(&node),
+            _ => states.insert(node, search_state),
+        };
+    }
+
+    pub(super) fn get_search_state(&self, node: NodeIndex) -> SearchState {
+        (self.state.lock().search_states.get(&node)).map_or(SearchState::Silent, |&it| it)
+    }
+
     /// Whether a further refusal of `node` needs no search.
     pub(super) fn is_known_unreachable(&self, node: NodeIndex) -> bool {
         let search_end = self.state.lock().refusals.get(&node).copied().flatten();
@@ -163,10 +221,11 @@ impl Routes {
 
     /// Has all searches check `forwarder`.
     pub(super) fn add_proven_forwarder(&self, forwarder: Forwarder) {
-        let proven = &mut self.state.lock().proven_forwarders;
-        if !proven.contains(&forwarder) {
-            proven.truncate(MAX_PROVEN_FORWARDERS - 1);
-            proven.push_front(forwarder);
+        let mut state = self.state.lock();
+        if !state.proven_forwarders.contains(&forwarder) {
+            state.proven_forwarders.truncate(MAX_PROVEN_FORWARDERS - 1);
+            state.proven_forwarders.push_front(forwarder);
+            state.proof_time = Some(Instant::now());
             self.changed.notify_waiters();
         }
     }

@@ -5,7 +5,7 @@ use super::keepalive::{KEEPALIVE_CALL_NUMBER, answer_for_linked_nodes};
 use super::leaf::call_leaf;
 use super::link::Link;
 use super::role::{Role, call_role};
-use super::route_search::{FirstRoutes, Search, SearchCause, Widening, search_route};
+use super::route_search::{FirstRoutes, Search, SearchCause, Widening, check_routes, search_route};
 use super::routes::Detour;
 use super::topology::Subtree;
 use super::{Host, Route, Topology, Updates};
@@ -15,7 +15,7 @@ use futures::StreamExt;
 use futures::stream::{self, SelectAll};
 use insitu_model::coverage::GapReason;
 use insitu_protocol::runtime::to_micros;
-use insitu_protocol::timeouts::{MIN_POLL_PERIOD, ROUTE_HEDGE_DELAY, WIDE_SEARCH_DELAY};
+use insitu_protocol::timeouts::{MIN_POLL_PERIOD, WIDE_SEARCH_DELAY, WIDE_SEARCH_SILENCE};
 use insitu_protocol::{Call, CallMode, Frame, Liveness, NodeIndex, RouteFailure, Target, Update};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -129,7 +129,7 @@ impl Tree {
         for target in std::mem::take(&mut call.targets) {
             if stalled_nodes.binary_search(&target.node).is_ok() {
                 // Its relay will probably return it, and this search is then under way.
-                drop(self.search_route(target.node, SearchCause::Silence));
+                drop(self.search_route(target.node, SearchCause::Silence(Duration::MAX)));
             }
             let subtree = self
                 .topology
@@ -325,13 +325,13 @@ impl Tree {
     }
 
     /// In a fleet whose nodes are all peers, a search makes no connection.
-    fn has_costly_searches(&self) -> bool {
+    pub(super) fn has_costly_searches(&self) -> bool {
         self.topology.get_node_count() > MAX_FLAT_NODE_COUNT as usize
     }
 
     pub(super) fn search_route(&self, node: NodeIndex, cause: SearchCause) -> Search {
-        let host = &self.host;
-        let routes = FirstRoutes::new(
+        let (host, peers) = (&self.host, self.host.get_peers());
+        let mut routes = FirstRoutes::new(
             &self.topology,
             host.get_own_node(),
             host.get_coordinator(),
@@ -339,15 +339,39 @@ impl Tree {
         );
         // Each check reaches a host that is only late, which delays it further and so starts more searches.
         let widening = match cause {
-            SearchCause::Silence if self.has_costly_searches() => {
-                match host.get_peers().has_erratic_peer() {
+            SearchCause::Silence(silence) if self.has_costly_searches() => {
+                match peers.has_erratic_peer() || peers.has_recovered(node) {
                     true => Widening::Deferred,
-                    false => Widening::After(WIDE_SEARCH_DELAY),
+                    false => Widening::After(
+                        WIDE_SEARCH_SILENCE
+                            .saturating_sub(silence)
+                            .max(WIDE_SEARCH_DELAY),
+                    ),
                 }
             }
-            _ => Widening::After(ROUTE_HEDGE_DELAY / 2),
+            _ => Widening::Prompt,
         };
+        if widening != Widening::Prompt && self.topology.are_peers(host.get_own_node(), node) {
+            routes.add_forwarder(self.find_common_peer(node));
+        }
         search_route(host.get_route_checker(), routes, cause, widening)
+    }
+
+    /// A relay's check of the routes to `node` through a peer of both and through the coordinator. It never returns while
+    /// both are silent.
+    pub(super) fn check_other_routes(&self, node: NodeIndex) -> Search {
+        let own_node = self.host.get_own_node();
+        let coordinator =
+            Some(self.host.get_coordinator()).filter(|&it| it != own_node && it != node);
+        let forwarders = self.find_common_peer(node).into_iter().chain(coordinator);
+        let routes = forwarders.map(|forwarder| Route::new_forwarded(node, forwarder));
+        check_routes(self.host.get_route_checker(), routes.collect())
+    }
+
+    /// A responsive peer that has a connection to `node`.
+    fn find_common_peer(&self, node: NodeIndex) -> Option<NodeIndex> {
+        let mut peers = self.host.get_peers().list_responsive_peers().into_iter();
+        peers.rfind(|&peer| peer != node && self.topology.are_peers(peer, node))
     }
 
     /// The measured round trip to `node`, or else one that follows from those to peers. Zero if none has answered a ping.

@@ -2,16 +2,17 @@
 //!
 //! A *suspect* is a grid peer that has left a poll or a ping unanswered. That may be the link's fault, so it is
 //! called on other routes. It gets no role, and is pinged until it answers. A *stalled* node was silent on every route,
-//! and a call waits for it only briefly, unless it has a longer stall timeout.
+//! and a call waits for it only briefly, unless it has a longer stall timeout. That mark ends with any answer, with the end
+//! of a query that has had one, or after [`STALL_EXPIRY`].
 
 use crate::config::Metrics;
 use insitu_protocol::timeouts::{
     ERRATIC_PERIOD, ERRATIC_PING_DELAY, MAX_ROUND_TRIP, MAX_STALL_CREDIT, MIN_POLL_PERIOD,
-    SLOW_LINK_DELAY,
+    SLOW_LINK_DELAY, STALL_EXPIRY,
 };
 use insitu_protocol::{End, NodeIndex, Pong};
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
@@ -30,16 +31,27 @@ const MAX_REPEATED_STALLED_NODES: usize = 32;
 pub(crate) struct Peers {
     states: Mutex<BTreeMap<NodeIndex, PeerState>>,
     stalled_nodes: Mutex<BTreeMap<NodeIndex, Stall>>,
+    /// The nodes that an end has named as stalled and none as recovered, each with the time of its first answer since.
+    unannounced_recoveries: Mutex<BTreeMap<NodeIndex, Instant>>,
+    /// When an end has last named each node as recovered.
+    recovery_times: Mutex<BTreeMap<NodeIndex, Instant>>,
     own_load: AtomicU32,
     metrics: Arc<Metrics>,
 }
 
-#[derive(Default)]
 struct Stall {
+    /// When a query or a ping has last found the node silent.
+    confirmed: Instant,
     /// The longest stall timeout that the node has exceeded.
     timeout: Duration,
     /// The longest one of a query whose end has named the node.
     announced_timeout: Duration,
+}
+
+impl Stall {
+    fn is_current(&self) -> bool {
+        self.confirmed.elapsed() < STALL_EXPIRY
+    }
 }
 
 #[derive(Default)]
@@ -73,6 +85,8 @@ impl Peers {
         Peers {
             states: Mutex::default(),
             stalled_nodes: Mutex::default(),
+            unannounced_recoveries: Mutex::default(),
+            recovery_times: Mutex::default(),
             own_load: AtomicU32::new(0),
             metrics,
         }
@@ -116,8 +130,30 @@ impl Peers {
                 stall.announced_timeout = stall.announced_timeout.max(stall_timeout);
             }
         }
-        for node in &end.recovered {
-            self.stalled_nodes.lock().remove(node);
+        for &node in &end.recovered {
+            self.stalled_nodes.lock().remove(&node);
+            self.unannounced_recoveries.lock().remove(&node);
+            self.recovery_times.lock().insert(node, Instant::now());
+        }
+    }
+
+    /// The nodes that other agents may take for stalled, although this one may have had an answer.
+    pub fn list_announced_nodes(&self) -> BTreeSet<NodeIndex> {
+        let stalled_nodes = self.list_stalled_nodes();
+        let mut recoveries = self.unannounced_recoveries.lock();
+        recoveries.retain(|_, time| time.elapsed() < STALL_EXPIRY);
+        recoveries.keys().copied().chain(stalled_nodes).collect()
+    }
+
+    /// Whether some query has found `node` silent and then had its answer, within [`ERRATIC_PERIOD`].
+    pub fn has_recovered(&self, node: NodeIndex) -> bool {
+        (self.recovery_times.lock().get(&node)).is_some_and(|time| time.elapsed() < ERRATIC_PERIOD)
+    }
+
+    fn remove_stall(&self, node: NodeIndex) {
+        let stall = self.stalled_nodes.lock().remove(&node);
+        if stall.is_some_and(|stall| !stall.announced_timeout.is_zero()) {
+            (self.unannounced_recoveries.lock()).insert(node, Instant::now());
         }
     }
 
@@ -242,6 +278,10 @@ impl Peers {
 
     /// Records that `node` has been silent for at least `silence`, if it is a peer.
     pub fn add_silence(&self, node: NodeIndex, silence: Duration) {
+        if let Some(stall) = (self.stalled_nodes.lock().get_mut(&node)).filter(|it| it.is_current())
+        {
+            stall.confirmed = Instant::now();
+        }
         let mut states = self.states.lock();
         let Some(state) = states.get_mut(&node) else {
             return;
@@ -256,29 +296,37 @@ impl Peers {
 
     pub fn add_stalled_node(&self, node: NodeIndex, stall_timeout: Duration) {
         let mut stalled_nodes = self.stalled_nodes.lock();
-        let exceeded = &mut stalled_nodes.entry(node).or_default().timeout;
-        *exceeded = stall_timeout.max(*exceeded);
+        let earlier = stalled_nodes.get(&node).filter(|stall| stall.is_current());
+        let stall = Stall {
+            confirmed: Instant::now(),
+            timeout: earlier.map_or(stall_timeout, |stall| stall.timeout.max(stall_timeout)),
+            announced_timeout: earlier.map_or(Duration::ZERO, |stall| stall.announced_timeout),
+        };
+        stalled_nodes.insert(node, stall);
     }
 
     /// Whether `node` is stalled by `stall_timeout`, or by the same timeout that a credit has shortened.
     pub fn has_exceeded_timeout(&self, node: NodeIndex, stall_timeout: Duration) -> bool {
-        (self.stalled_nodes.lock().get(&node))
-            .is_some_and(|stall| stall.timeout + MAX_STALL_CREDIT >= stall_timeout)
+        (self.stalled_nodes.lock().get(&node)).is_some_and(|stall| {
+            stall.is_current() && stall.timeout + MAX_STALL_CREDIT >= stall_timeout
+        })
     }
 
     /// In increasing order.
     pub fn list_stalled_nodes(&self) -> Vec<NodeIndex> {
-        self.stalled_nodes.lock().keys().copied().collect()
+        let mut stalled_nodes = self.stalled_nodes.lock();
+        stalled_nodes.retain(|_, stall| stall.is_current());
+        stalled_nodes.keys().copied().collect()
     }
 
     pub fn is_stalled(&self, node: NodeIndex) -> bool {
-        self.stalled_nodes.lock().contains_key(&node)
+        (self.stalled_nodes.lock().get(&node)).is_some_and(Stall::is_current)
     }
 
     /// Records that `node` has answered on the link to `first_hop`.
     pub fn record_answer(&self, first_hop: NodeIndex, node: NodeIndex) {
         self.clear_suspect(first_hop);
-        self.stalled_nodes.lock().remove(&node);
+        self.remove_stall(node);
     }
 
     pub fn list_responsive_peers(&self) -> Vec<NodeIndex> {
@@ -288,7 +336,7 @@ impl Peers {
     }
 
     pub fn clear_suspect(&self, node: NodeIndex) {
-        self.stalled_nodes.lock().remove(&node);
+        self.remove_stall(node);
         let mut states = self.states.lock();
         if states
             .get_mut(&node)

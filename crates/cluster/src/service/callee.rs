@@ -17,7 +17,7 @@ use futures::stream::{BoxStream, Fuse};
 use insitu_model::coverage::GapReason;
 use insitu_protocol::engine_threads::poll_on_engine_thread;
 use insitu_protocol::runtime::{run_until, to_duration};
-use insitu_protocol::timeouts::{ABANDONED_OWNER_TIMEOUT, LINGER_DURATION};
+use insitu_protocol::timeouts::{ABANDONED_OWNER_TIMEOUT, LINGER_DURATION, MAX_HEDGE_DELAY};
 use insitu_protocol::{
     Block, Call, Frame, Hello, NodeIndex, Open, Start, ToCallee, ToCaller, Wire, WireError,
     WireWriter,
@@ -202,8 +202,17 @@ async fn serve_session(
     drop((callee, attachment));
     if has_replied && !session.ended.is_cancelled() {
         session.sessions.mark_used(&session);
-        run_until(session.ended.cancelled(), sleep(LINGER_DURATION)).await;
+        let linger = sleep(get_linger_duration(&session));
+        run_until(session.ended.cancelled(), linger).await;
     }
+}
+
+/// The coordinator searches for a route to this node until the stall timeout or the query's deadline. The replay
+/// protection refuses its call once the session is gone.
+fn get_linger_duration(session: &Session) -> Duration {
+    let options = &session.get_request().options;
+    let deadline = (options.limit).map_or(Duration::MAX, |_| to_duration(options.timeout));
+    (session.stall_timeout.min(deadline) + MAX_HEDGE_DELAY).max(LINGER_DURATION)
 }
 
 struct Callee<'a> {

@@ -15,6 +15,7 @@ mod completion;
 mod deferred_checks;
 mod fleet;
 mod fleet_costs;
+mod healed_faults;
 mod incident;
 mod inline_tuples;
 mod late_nodes;

@@ -162,6 +162,48 @@ fn coverage_shrinks_when_a_late_source_meets_a_paused_node() {
     });
 }
 
+/// Node 3 is paused for the first `pause_ms`, and node 2 has `fault` after the first revision.
+async fn check_failure_between_passes(fault: Fault, owner_count: Option<u32>, pause_ms: u64) {
+    let fleet = start_fleet(&[
+        &[("a", 1, 7)],
+        &[("b", 0, 9), ("b", 1, 9), ("b", 2, 9)],
+        &[("a", 0, 7)],
+    ])
+    .await;
+    let mut request = build_pattern_request("{a} then {b}", Some(SemiJoin::SortedSet));
+    request.options.plan.owner_count = owner_count;
+    let inject_fault = async {
+        sleep(Duration::from_millis(1_500)).await;
+        fleet.set_fault(2, fault, true);
+    };
+    let (revisions, ()) = join(
+        run_with_pauses(&fleet, &request, &[(3, 0, pause_ms)]),
+        inject_fault,
+    )
+    .await;
+    let expected = [(format_trace_id(1), Certain)];
+    assert_eq!(list_matches(&revisions[0]), expected);
+    assert_eq!(
+        list_matches(revisions.last().unwrap()),
+        expected,
+        "the final revision lacks a match"
+    );
+}
+
+#[test]
+fn final_revision_keeps_the_matches_of_a_node_that_fails_between_two_passes() {
+    simulate(check_failure_between_passes(Fault::Crash, None, 2_000));
+    simulate(check_failure_between_passes(Fault::Pause, None, 2_000));
+    // The late node stalls, so the first revision covers most.
+    simulate(check_failure_between_passes(Fault::Crash, Some(2), 40_000));
+}
+
+#[test]
+#[should_panic(expected = "the final revision lacks a match")]
+fn known_issue_2281_join_on_owners_keeps_the_matches_of_a_node_that_fails_between_two_passes() {
+    simulate(check_failure_between_passes(Fault::Crash, Some(2), 2_000));
+}
+
 #[test]
 fn late_event_moves_a_match() {
     simulate(async {

@@ -4,6 +4,7 @@ use crate::fleet::*;
 use crate::network::{CLIENT, LinkFault};
 use crate::random_faults::{PrintOnPanic, choose, draw_request, run_seeds};
 use crate::revisions::{read_revisions, run_with_revisions, with_revisions};
+use crate::slow_hosts::pause_hosts;
 use crate::store::Event;
 use futures::future::{BoxFuture, join, join_all};
 use insitu_client::{Client, ClientInventory};
@@ -139,6 +140,25 @@ fn far_regions_that_do_not_reach_each_other_lose_no_node() {
             let fleet = start_regions(3, 100, has_labels).await;
             let is_broken = |from, to| from % 3 + to % 3 == 3;
             check_broken_links(&fleet, LinkFault::DropMessages, is_broken).await;
+        });
+    }
+}
+
+#[test]
+fn region_that_only_the_coordinator_does_not_reach_is_in_the_first_result() {
+    for (node_count, late_nodes) in [(120, vec![]), (120, vec![3]), (300, vec![3])] {
+        simulate(async {
+            let fleet = start_regions(3, node_count, true).await;
+            // The pause meets the pings that follow the first query's late replies.
+            join(pause_hosts(&fleet, late_nodes), async {
+                sleep(Duration::from_millis(400)).await;
+                run_to_final(&fleet, 0, &build_flagship()).await
+            })
+            .await;
+            let is_broken = |from, to| from * to == 0 && (from + to) % 3 == 1;
+            set_link_faults(&fleet, Some(LinkFault::DropMessages), is_broken);
+            let answer = run_to_final(&fleet, 0, &build_flagship()).await;
+            assert_eq!(answer.list_losses(), [], "{node_count} nodes");
         });
     }
 }

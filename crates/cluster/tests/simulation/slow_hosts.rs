@@ -23,7 +23,7 @@ struct Measurement {
 }
 
 /// Stops each of `nodes` once during the fleet's second pings, and waits for 10 s.
-async fn pause_hosts(fleet: &Fleet, nodes: impl IntoIterator<Item = usize>) {
+pub async fn pause_hosts(fleet: &Fleet, nodes: impl IntoIterator<Item = usize>) {
     sleep(Duration::from_millis(300)).await;
     for node in nodes {
         let mut host = SlowHost::new(Duration::ZERO);
@@ -92,6 +92,28 @@ fn slow_host_in_a_noisy_fleet_is_not_overloaded_by_route_checks() {
     );
 }
 
+#[test]
+fn slow_host_in_a_calm_fleet_is_not_overloaded_by_route_checks() {
+    let (message_duration, max_pause) = (Duration::from_millis(6), Duration::from_millis(400));
+    let result = simulate(measure_queries(300, 80, false, message_duration, max_pause));
+    assert!(result.messages_per_query <= 100, "{result:?}");
+    assert!(
+        result.useful_times[79] <= Duration::from_secs(8),
+        "{result:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "route checks overload the host")]
+fn known_issue_1818_slow_host_that_stalls_in_a_calm_fleet_is_not_overloaded_by_route_checks() {
+    let (message_duration, max_pause) = (Duration::from_millis(3), Duration::from_secs(1));
+    let result = simulate(measure_queries(300, 40, false, message_duration, max_pause));
+    assert!(
+        result.messages_per_query <= 100,
+        "route checks overload the host: {result:?}"
+    );
+}
+
 /// Returns the time of the first revision and the final revision. The coordinator is node 0.
 async fn run_flagship(fleet: &Fleet) -> (Duration, Answer) {
     let request = with_revisions(build_traces_request(FLAGSHIP));
@@ -115,6 +137,21 @@ fn erratic_node_behind_broken_links_is_reached_within_8_seconds() {
                 assert!(Instant::now() < end);
                 sleep(Duration::from_millis(500)).await;
             }
+        });
+    }
+}
+
+#[test]
+fn erratic_node_behind_one_broken_link_is_in_the_first_result() {
+    // The link from its relay, or from a coordinator that calls it without one.
+    for (caller, node, is_flat) in [(SLOW_HOST % 16, SLOW_HOST, None), (0, 7, Some(true))] {
+        simulate(async {
+            let fleet = Fleet::start(1, 100, 200).await;
+            pause_hosts(&fleet, [node]).await;
+            (fleet.switch).set_link_fault(caller, node, Some(LinkFault::DropMessages));
+            let mut request = build_traces_request(FLAGSHIP);
+            request.options.plan.flat_fan_out = is_flat;
+            assert_eq!(fleet.run_query(0, &request).await.list_losses(), []);
         });
     }
 }

@@ -3,6 +3,7 @@
 mod administration;
 mod aggregates;
 mod comparison;
+mod earlier_tuples;
 mod estimates;
 mod first_errors;
 mod graph;

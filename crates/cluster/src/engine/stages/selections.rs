@@ -1,5 +1,6 @@
 //! The count round of a pattern query, and the semi-join that reduces what the nodes have selected.
 
+use super::earlier_tuples::remove_unanswered_nodes;
 use super::links::{Links, link_tuples};
 use crate::engine::broad::{BROAD_SPAN_TUPLE_COUNT, NodeVolume, Volume};
 use crate::engine::manifest::Manifest;
@@ -322,10 +323,14 @@ pub(super) async fn reduce_by_semi_join(
     selections
         .by_node
         .retain(|node, _| plan.targets.binary_search(node).is_err());
-    selections.add_reply(
-        pass.gather(operator, plan.targets.iter().map(|&node| (node, ())))
-            .await,
-    );
+    let arguments = plan.targets.iter().map(|&node| (node, ()));
+    let (reply, _, unanswered) = pass.gather_available(operator, arguments, |_| false).await;
+    selections.add_reply(reply);
+    let key = SelectionKey {
+        link_set: selections.links.set,
+        ..selections.key
+    };
+    selections.add_reply(remove_unanswered_nodes(pass, key, unanswered));
     selections.retain_counted(&pass.manifest);
     pass.summary.decisions.push(Decision::SemiJoin {
         kind: plan.kind,

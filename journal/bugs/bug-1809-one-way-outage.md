@@ -1,0 +1,8 @@
+# 1809: A one-way outage of over 10 s made a node `unreachable`
+
+- **Found by** the independent test of bad networks, run by a model.
+- **Symptom.** With `--stall-timeout 30s`, four nodes whose outgoing packets were lost for 15 s were `unreachable` when they could answer again.
+- **Cause.** The node had replied, saw its link close, and freed the session after 10 s. It then refused the repeated call as a replay.
+- **Fix.** The session outlives its link by the stall timeout, within the query's `--timeout`.
+- **Cost.** If a coordinator dies, its nodes keep their snapshots for a stall timeout that is longer than 10 s.
+- **Test.** The simulation's `node_whose_replies_are_lost_keeps_its_session_for_the_stall_timeout`.
