@@ -13,6 +13,7 @@ mod indexing;
 mod link_notices;
 mod nearby;
 mod previous_period;
+mod result_clocks;
 mod runner;
 pub mod saved_queries;
 mod saved_scope;
@@ -20,6 +21,8 @@ mod shared_lines;
 
 pub use client::{Client, ClientError, ClientInventory, Response};
 pub use saved_scope::SavedScope;
+
+use result_clocks::ClockCollector;
 pub use tokio_util::sync::CancellationToken;
 
 use insitu_model::aggregate::AggregateSpec;
@@ -120,9 +123,15 @@ pub async fn run_query(
         let mut seen = diagnosis::SeenFields::default();
         let mut summary = match &query.extension {
             None => {
-                let observe_record =
-                    |record| Some(record).inspect(|record| seen.add_record(record));
-                runner.run(request.clone(), observe_record).await?
+                let mut clocks = ClockCollector::default();
+                let observe_record = |mut record| {
+                    seen.add_record(&record);
+                    clocks.take_clocks(&mut record);
+                    Some(record)
+                };
+                let mut summary = runner.run(request.clone(), observe_record).await?;
+                summary.clocks = clocks.merged;
+                summary
             }
             Some(Extension::Problems) => {
                 let (mut records, mut summary) = runner.collect(request.clone()).await?;

@@ -1,6 +1,6 @@
 //! What the results of `--from` inherit from the saved results that they are computed from.
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use insitu_model::coverage::{GapReason, NodeStatus};
 use insitu_model::record::{Record, Status, Summary};
 use insitu_query::Micros;
@@ -17,8 +17,8 @@ pub struct SavedScope {
     pub groups: Option<Vec<String>>,
     /// The status and the reason of each node that no saved result has searched.
     pub unsearched_nodes: HashMap<String, (NodeStatus, Option<GapReason>)>,
-    /// The traces that were saved with all their events.
-    pub whole_trace_ids: HashSet<String>,
+    /// By its ID, the number of events of each trace that was saved with all of them.
+    pub whole_traces: HashMap<String, usize>,
 }
 
 impl SavedScope {
@@ -35,7 +35,8 @@ impl SavedScope {
     pub(crate) fn amend_record(&self, record: &mut Record) {
         match record {
             Record::Trace(trace) => {
-                trace.is_whole &= self.whole_trace_ids.contains(&trace.trace_id)
+                let event_count = self.whole_traces.get(&trace.trace_id);
+                trace.is_whole &= event_count.is_some_and(|count| *count <= trace.events.len())
             }
             Record::Row(row) => row.is_partial |= self.truncation.is_some(),
             Record::Summary(summary) if summary.status != Status::Refused => {

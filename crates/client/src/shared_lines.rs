@@ -123,6 +123,7 @@ mod tests {
                 ..LineIds::default()
             };
             let mut record = Record::Trace(Trace {
+                clocks: None,
                 trace_id: index.to_string(),
                 events: vec![Line {
                     ids: Some(Box::new(ids)),

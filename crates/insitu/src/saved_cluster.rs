@@ -63,7 +63,7 @@ pub fn start_cluster(path: &Path) -> anyhow::Result<Client> {
     for ((name, node), incoming) in content.nodes.into_iter().zip(receivers) {
         let config = AgentConfig {
             node: name.clone(),
-            clock_skew: content.clock_skew,
+            clock_skew: content.clocks.skew,
             simulated_clock_offset: 0,
             shares_writer_clock: false,
             feature_level: insitu_protocol::FEATURE_LEVEL,
@@ -84,7 +84,8 @@ pub fn start_cluster(path: &Path) -> anyhow::Result<Client> {
             incoming,
         ));
     }
-    let coordinator = &inventory.nodes[0].name;
+    let reference = (inventory.nodes.iter()).find(|node| node.name == content.clocks.reference);
+    let coordinator = &reference.unwrap_or(&inventory.nodes[0]).name;
     let coordinators = vec![(coordinator.clone(), coordinator.clone())];
     let client = Client::new(connect_as(Peer::User(USER.into())), trust, coordinators);
     Ok(client.with_saved_scope(content.scope))

@@ -1,8 +1,12 @@
 //! The records of a result, in the form that agents exchange.
 
+mod clocks;
 mod content;
+mod parse_result;
 
+pub use clocks::{ClockPeriod, ResultClocks};
 pub use content::{ContentFields, LineContent, SpanBytes, trim_span_id};
+pub use parse_result::{OwnedAlternative, OwnedReading, ParseDetails, ParseResult};
 
 use crate::aggregate::Row;
 use crate::causes::differences::Difference;
@@ -18,6 +22,7 @@ use insitu_query::pattern::StepMask;
 use insitu_query::{Level, Micros, Resolution};
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
+use std::sync::Arc;
 
 /// A result is a sequence of revisions. Each is a stream of records that ends with a `Summary`, and replaces the
 /// revision before it. Without [`crate::request::Options::revisions`] there is only the final one.
@@ -112,6 +117,7 @@ pub struct Line {
     pub ids: Option<Box<LineIds>>,
     /// Empty unless a search has `--fields`.
     pub columns: Columns,
+    pub parse: ParseResult,
 }
 
 /// By field name, its value or the elements of its array. An absent field has none.
@@ -197,6 +203,9 @@ pub struct Trace {
     /// In pre-order.
     pub spans: Vec<Span>,
     pub events: Vec<Line>,
+    /// Those of its page. The client moves them to the summary.
+    #[serde(skip)]
+    pub clocks: Option<Arc<ResultClocks>>,
 }
 
 impl Trace {
@@ -333,6 +342,9 @@ pub struct Summary {
     /// By node, if the request has `lists_files`. A node of an earlier release has no entry. No output has them.
     #[serde(skip)]
     pub files: Vec<(String, Vec<ListedFile>)>,
+    /// The client sets them if it has returned traces, unless the request has its own `clock_skew`.
+    #[serde(skip)]
+    pub clocks: Option<ResultClocks>,
 }
 
 /// A generation that has a match, or that another node reads too.

@@ -59,6 +59,16 @@ pub trait LogStore: Send + Sync {
         BTreeSet::new()
     }
 
+    /// For the store of a saved result: the offsets of its node's clock when that was saved.
+    fn list_saved_clock_periods(&self) -> &[crate::record::ClockPeriod] {
+        &[]
+    }
+
+    /// For the store of a saved result: a gap for each part of `window` that no saved query has searched.
+    fn list_unsaved_gaps(&self, _window: Window) -> Vec<Gap> {
+        Vec::new()
+    }
+
     /// An identity and the path of each stream. Two nodes have the same identity only if they read one file, as on
     /// a share that both mount.
     fn list_stream_identities(&self) -> Vec<(u64, String)> {

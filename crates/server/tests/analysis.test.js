@@ -216,19 +216,19 @@ async function openSavedResult(context, parameters) {
   return page;
 }
 
-test("known issue: a saved result calls a routine message new", async (context) => {
+test("a saved result cannot show that a message is new", async (context) => {
   await ui.openQuery("disk");
   await ui.waitForText("#patterns .row[href]", /^slow disk/);
   const page = await openSavedResult(context, { query: "disk" });
-  assert.equal(await page.locator("#patterns .row[href] mark").textContent(), "new");
+  assert.equal(await page.locator("#patterns .row[href] mark").textContent(), "new?");
 });
 
-test("known issue: the bars after the end of a saved result are not hatched", async (context) => {
+test("the bars after the end of a saved result are hatched", async (context) => {
   const page = await openSavedResult(context, {
     query: "disk",
     since: WINDOW.since,
     until: "2026-03-01T12:00:00Z",
   });
   await page.locator("#histogram[aria-busy=false] .bucket").first().waitFor();
-  assert.equal(await page.locator(".bucket.partial").count(), 0);
+  assert.notEqual(await page.locator(".bucket.partial").count(), 0);
 });

@@ -8,7 +8,7 @@ mod lines;
 mod links;
 pub mod node_snapshot;
 mod plan;
-mod report;
+pub mod report;
 mod scan;
 pub mod select;
 mod sinks;

@@ -4,12 +4,13 @@ mod events;
 mod snapshot;
 
 use insitu_model::coverage::{DeletedContent, Gap};
-use insitu_model::record::Line;
+use insitu_model::record::{ClockPeriod, Line};
 use insitu_model::store::{LogStore, Snapshot, StoreStatus, Work};
 use insitu_query::filter::SourceFields;
+use insitu_query::time::Window;
 use snapshot::SavedSnapshot;
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 /// What saved results have of one node.
 #[derive(Default)]
@@ -18,6 +19,9 @@ pub struct SavedNode {
     pub lines: Vec<Line>,
     pub gaps: Vec<Gap>,
     pub deleted: Vec<DeletedContent>,
+    /// See [`LogStore::list_unsaved_gaps`].
+    pub unsaved_gaps: Vec<Gap>,
+    pub clock_periods: Vec<ClockPeriod>,
 }
 
 #[derive(Clone)]
@@ -30,6 +34,8 @@ struct SavedLogs {
     sources: Vec<SourceFields>,
     status: StoreStatus,
     fingerprint_seed: u64,
+    /// See `SavedSnapshot::list_undecided_lines`.
+    undecided_lines: OnceLock<Vec<[Line; 2]>>,
 }
 
 impl SavedStore {
@@ -62,6 +68,7 @@ impl SavedStore {
             node,
             sources,
             fingerprint_seed,
+            undecided_lines: OnceLock::new(),
         }))
     }
 }
@@ -80,9 +87,26 @@ impl LogStore for SavedStore {
         Arc::new(self.clone())
     }
 
+    fn list_saved_clock_periods(&self) -> &[ClockPeriod] {
+        &self.0.node.clock_periods
+    }
+
+    fn list_unsaved_gaps(&self, window: Window) -> Vec<Gap> {
+        clip_gaps(&self.0.node.unsaved_gaps, window)
+    }
+
     fn list_services(&self) -> BTreeSet<String> {
         self.0.status.services.iter().cloned().collect()
     }
+}
+
+/// The parts of `gaps` in `window`.
+fn clip_gaps(gaps: &[Gap], window: Window) -> Vec<Gap> {
+    let gaps = gaps.iter().filter(|gap| gap.window.overlaps(window));
+    Vec::from_iter(gaps.map(|gap| Gap {
+        window: gap.window.intersect(window),
+        ..gap.clone()
+    }))
 }
 
 fn build_status(lines: &[Line], sources: &[SourceFields]) -> StoreStatus {

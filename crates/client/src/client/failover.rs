@@ -256,7 +256,12 @@ impl Failover {
             }
             Event::Timelines(page, lines) => {
                 let runtime = &*self.client.runtime;
-                match build_traces(runtime, &self.request, statement.clone(), *page, lines).await {
+                let coordinator_index = self.race.attempts[index].key.coordinator_index;
+                let query = (
+                    &self.request,
+                    &*self.client.coordinators[coordinator_index].0,
+                );
+                match build_traces(runtime, query, statement.clone(), *page, lines).await {
                     Ok(traces) => {
                         let accept =
                             |returned_records: &mut ReturnedRecords,

@@ -280,6 +280,7 @@ mod tests {
             returned_matches: None,
         };
         let summary = Summary {
+            clocks: None,
             revision: 1,
             is_final: true,
             status,

@@ -7,7 +7,7 @@ use insitu_join::{
     Match, TraceEvent, UNPAIRED_REASON, Winner, find_match_with_spans, measure_duration,
 };
 use insitu_model::facts::encode_stated_duration;
-use insitu_model::record::{Certainty, ContentFields, Line, Trace};
+use insitu_model::record::{Certainty, ClockPeriod, ContentFields, Line, ResultClocks, Trace};
 use insitu_model::request::{Operation, Request};
 use insitu_model::shares::split_into_shares;
 use insitu_model::timeline::{NodeClock, list_trace_spans, stitch_timeline};
@@ -34,12 +34,13 @@ struct TimelineBuilder {
     max_events: usize,
     /// Of the nodes that have lines.
     node_indexes: HashMap<CompactString, NodeIndex>,
+    clocks: Option<Arc<ResultClocks>>,
 }
 
 /// The records of `page`, one of the result of `request`, in the result's order and with their fingerprints.
 pub(super) async fn build_traces(
     runtime: &dyn Runtime,
-    request: &Request,
+    (request, coordinator): (&Request, &str),
     statement: Arc<Statement>,
     page: TimelinePage,
     lines: impl Future<Output = Result<PageLines, WireError>>,
@@ -49,7 +50,19 @@ pub(super) async fn build_traces(
         Operation::Trace { trace_id } => statement.fields.ids.normalize_key(trace_id.as_bytes()),
         _ => None,
     };
+    let list_periods = |(name, &index): (&CompactString, &NodeIndex)| {
+        let offset = page.matcher.clocks.offsets.get(index as usize)?.as_ref()?;
+        let periods =
+            (offset.periods.iter()).map(|it| ClockPeriod::new(it.low, it.high, it.window));
+        Some((name.to_string(), periods.collect()))
+    };
+    let clocks = (request.options.clock_skew.is_none()).then(|| ResultClocks {
+        skew: page.matcher.clocks.skew,
+        reference: coordinator.to_owned(),
+        offsets: lines.node_indexes.iter().filter_map(list_periods).collect(),
+    });
     let builder = TimelineBuilder {
+        clocks: clocks.map(Arc::new),
         page,
         statement,
         trace_id,
@@ -250,6 +263,7 @@ impl TimelineBuilder {
             is_truncated,
             spans,
             events,
+            clocks: self.clocks.clone(),
         }
     }
 }
@@ -350,7 +364,7 @@ mod tests {
         };
         let statement = Arc::new(Statement::parse(&request).unwrap());
         let lines = async { Ok(PageLines::default()) };
-        let traces = build_traces(&runtime, &request, statement, page, lines).await;
+        let traces = build_traces(&runtime, (&request, "a"), statement, page, lines).await;
         assert_eq!(traces.unwrap().len(), 1);
     }
 }

@@ -275,6 +275,7 @@ pub(crate) mod tests {
             is_unterminated: !text.ends_with('\n'),
             is_last_in_file: true,
             columns: Default::default(),
+            parse: Default::default(),
             steps: 0,
             is_matched: false,
             is_context: false,

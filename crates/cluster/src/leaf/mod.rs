@@ -37,6 +37,7 @@ mod path_filters;
 mod pull;
 mod regex_memory;
 mod reply;
+mod saved_result;
 mod scan_state;
 mod selection;
 mod selections;
@@ -398,6 +399,7 @@ impl Leaf {
             if self.resources.config.shares_writer_clock {
                 report.clock_offset = self.report_clock_offset();
             }
+            self.report_saved_result(&mut report, &mut store);
         }
         let is_empty =
             store.gaps.is_empty() && store.notices.is_empty() && store.assumed.is_empty();

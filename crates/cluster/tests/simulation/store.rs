@@ -217,6 +217,7 @@ impl Logs {
             is_context: false,
             is_last_in_file: false,
             columns: Default::default(),
+            parse: Default::default(),
             duration: None,
             placement: Default::default(),
             ids: None,

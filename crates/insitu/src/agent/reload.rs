@@ -159,6 +159,17 @@ impl LogStore for ReloadableStore {
         self.get_store().list_services()
     }
 
+    fn list_saved_clock_periods(&self) -> &[insitu_model::record::ClockPeriod] {
+        &[]
+    }
+
+    fn list_unsaved_gaps(
+        &self,
+        _window: insitu_query::time::Window,
+    ) -> Vec<insitu_model::coverage::Gap> {
+        Vec::new()
+    }
+
     fn list_stream_identities(&self) -> Vec<(u64, String)> {
         self.get_store().list_stream_identities()
     }

@@ -5,7 +5,7 @@ use anyhow::ensure;
 use insitu_client::SavedScope;
 use insitu_model::coverage::{DeletedContent, Gap, GapReason, NodeStatus};
 use insitu_model::ndjson::{ResultReader, SavedResult};
-use insitu_model::record::{Line, Record, Status, Summary, Trace};
+use insitu_model::record::{Line, Record, ResultClocks, Status, Summary, Trace};
 use insitu_model::request::Request;
 use insitu_query::Micros;
 use insitu_query::time::{MILLISECOND, Window, to_timestamp};
@@ -27,11 +27,12 @@ pub struct SavedContent {
     /// By name. There is at least one.
     pub nodes: BTreeMap<String, SavedNode>,
     pub scope: SavedScope,
-    /// Includes the largest correction of a saved timeline.
-    pub clock_skew: Micros,
+    pub clocks: ResultClocks,
+    /// For each result: its window, widened to its events.
+    windows: Vec<Window>,
 }
 
-/// The final revisions in the file at `path`, or in stdin for `-`. The last may be cut or provisional.
+/// The final revisions in the file at `path`, or in stdin for `-`. A result's last one may be cut or provisional.
 pub fn read_results(
     path: &Path,
 ) -> anyhow::Result<impl Iterator<Item = anyhow::Result<SavedResult>> + use<>> {
@@ -44,15 +45,54 @@ pub fn read_results(
     };
     let mut reader = ResultReader::new(input);
     let mut results = std::iter::from_fn(move || reader.read_result().transpose()).peekable();
-    let is_provisional = |result: &SavedResult| matches!(result.records.last(), Some(Record::Summary(summary)) if !summary.is_final);
+    let get_revision = |result: &Result<SavedResult, _>| match result.as_ref().ok()?.records.last()
+    {
+        Some(Record::Summary(summary)) => Some((summary.revision, summary.is_final)),
+        _ => None,
+    };
     Ok(std::iter::from_fn(move || {
         loop {
             let result = results.next()?;
-            if !result.as_ref().is_ok_and(is_provisional) || results.peek().is_none() {
+            let is_replaced = get_revision(&result).is_some_and(|(revision, is_final)| {
+                let is_later = |next| get_revision(next).is_none_or(|next| next.0 > revision);
+                !is_final && results.peek().is_some_and(is_later)
+            });
+            if !is_replaced {
                 return Some(result.map_err(Into::into));
             }
         }
     }))
+}
+
+/// The largest difference between the shifts of two events of `trace`, for a result without its clocks.
+fn measure_correction(trace: &Trace) -> Micros {
+    let has_correction = trace.spans.iter().any(|span| span.correction.is_some());
+    let lines = trace.events.iter().filter(|_| has_correction);
+    let starts = lines.map(|line| line.key.time.saturating_sub(line.placement.offset));
+    let bounds = starts.clone().max().zip(starts.min());
+    bounds.map_or(0, |(last, first)| last.saturating_sub(first))
+}
+
+/// Up to 0.4.0, only the trace's `ids` show which request IDs have linked its events.
+fn restore_request_ids(trace: &mut Trace) {
+    let ids = Vec::from_iter(trace.list_ids().into_iter().skip(1).map(str::to_owned));
+    // A 64-bit trace ID is linked as the end of a longer one.
+    for id in ids.iter().filter(|id| !trace.trace_id.ends_with(*id)) {
+        let is_pair = |line: &Line| {
+            line.content.get_trace_id() == Some(&trace.trace_id)
+                && String::from_utf8_lossy(line.content.get_text()).contains(id)
+        };
+        let is_child = |line: &Line| line.content.get_trace_id() == Some(id);
+        if !trace.events.iter().any(is_pair) || !trace.events.iter().any(is_child) {
+            continue;
+        }
+        for line in trace.events.iter_mut().filter(|line| !line.parse.is_known) {
+            line.parse.has_lone_request_id |= is_child(line);
+            if is_pair(line) {
+                line.parse.details.get_or_insert_default().request_id = Some(id.into());
+            }
+        }
+    }
 }
 
 impl SavedContent {
@@ -65,9 +105,10 @@ impl SavedContent {
                 truncation: None,
                 groups: None,
                 unsearched_nodes: Default::default(),
-                whole_trace_ids: Default::default(),
+                whole_traces: Default::default(),
             },
-            clock_skew: CLOCK_SKEW,
+            clocks: ResultClocks::default(),
+            windows: Vec::new(),
         };
         for result in read_results(path)? {
             content.add_result(result?, path)?;
@@ -86,19 +127,66 @@ impl SavedContent {
             round: None,
             detail: None,
         };
+        let unsaved_gaps = content.list_unsaved_gaps(path);
         for (name, node) in &mut content.nodes {
             if !node.lines.is_empty() {
                 content.scope.unsearched_nodes.remove(name);
             }
             node.gaps.push(start.clone());
+            node.clock_periods = content.clocks.offsets.remove(name).unwrap_or_default();
+            if !content.scope.unsearched_nodes.contains_key(name) {
+                node.unsaved_gaps.clone_from(&unsaved_gaps);
+            }
         }
         Ok(content)
+    }
+
+    /// The times outside of all results.
+    fn list_unsaved_gaps(&mut self, path: &Path) -> Vec<Gap> {
+        self.windows.sort_unstable_by_key(|window| window.since);
+        let (mut gaps, mut since) = (Vec::new(), Micros::MIN);
+        let windows = self
+            .windows
+            .iter()
+            .filter(|window| **window != EMPTY_WINDOW);
+        for window in windows.chain([&EMPTY_WINDOW]) {
+            gaps.extend((since < window.since).then(|| Gap {
+                window: Window {
+                    since,
+                    until: window.since,
+                },
+                reason: GapReason::Unreadable,
+                path: Some(path.display().to_string()),
+                round: None,
+                detail: Some("the file has no result of this time".into()),
+            }));
+            since = since.max(window.until);
+        }
+        gaps
+    }
+
+    fn add_window(&mut self, window: Window) {
+        self.scope.window = self.scope.window.unite(window);
+        if let Some(last) = self.windows.last_mut() {
+            *last = last.unite(window);
+        }
     }
 
     fn add_result(&mut self, mut result: SavedResult, path: &Path) -> anyhow::Result<()> {
         let summary = result
             .records
             .pop_if(|record| matches!(record, Record::Summary(_)));
+        self.windows.push(EMPTY_WINDOW);
+        match &summary {
+            Some(Record::Summary(summary)) if let Some(clocks) = &summary.clocks => {
+                self.clocks.merge(clocks)
+            }
+            _ => {
+                let traces = result.records.iter().filter_map(Record::as_trace);
+                let correction = traces.map(measure_correction).max().unwrap_or(0);
+                self.clocks.skew = self.clocks.skew.max(CLOCK_SKEW.saturating_add(correction));
+            }
+        }
         let (mut has_events, mut has_other_records) = (false, false);
         for record in result.records {
             has_events |= matches!(record, Record::Line(_) | Record::Trace(_));
@@ -125,7 +213,7 @@ impl SavedContent {
     }
 
     fn add_line(&mut self, line: Line) {
-        self.scope.window = self.scope.window.unite(Window::at(line.key.time));
+        self.add_window(Window::at(line.key.time));
         match self.nodes.get_mut(line.key.node.as_str()) {
             Some(node) => node.lines.push(line),
             None => (self
@@ -137,14 +225,13 @@ impl SavedContent {
         }
     }
 
-    fn add_trace(&mut self, trace: Trace) {
-        let spans = trace.spans.iter().filter(|span| span.correction.is_some());
-        let start = trace.get_time_range().0;
-        let corrections = spans.map(|span| (span.start - start).abs_diff(span.offset));
-        let correction = corrections.max().unwrap_or(0) as Micros;
-        self.clock_skew = self.clock_skew.max(CLOCK_SKEW.saturating_add(correction));
+    fn add_trace(&mut self, mut trace: Trace) {
+        if trace.events.iter().any(|line| !line.parse.is_known) {
+            restore_request_ids(&mut trace);
+        }
         if trace.is_whole && !trace.is_truncated {
-            self.scope.whole_trace_ids.insert(trace.trace_id);
+            let event_count = self.scope.whole_traces.entry(trace.trace_id).or_default();
+            *event_count = trace.events.len().max(*event_count);
         }
         trace
             .events
@@ -153,8 +240,8 @@ impl SavedContent {
     }
 
     fn add_summary(&mut self, summary: Summary, request: &Request, path: &Path) {
+        self.add_window(summary.coverage.window);
         let (scope, window) = (&mut self.scope, summary.coverage.window);
-        scope.window = scope.window.unite(window);
         let limit = request
             .options
             .limit

@@ -4,9 +4,12 @@ use crate::cause_routes::Server;
 use crate::causes::run_command;
 use crate::support::{BINARY, Fixture, share_machine, start_cluster, write_fleet};
 use insitu_generator::FleetConfig;
-use insitu_testkit::time::{SECOND, format_time};
-use insitu_testkit::{Client, Query};
+use insitu_testkit::random::{RandomLogs, draw_linked_query, draw_query};
+use insitu_testkit::time::{Micros, SECOND, format_time};
+use insitu_testkit::{Client, Operation, Query};
+use rand::prelude::*;
 use serde_json::{Value, json};
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
@@ -194,4 +197,79 @@ fn gaps_times_and_services_come_from_the_file() {
         output.exit_code == 1 && output.stderr.contains("line 1 is not a record"),
         "{output:?}"
     );
+}
+
+/// The records of `query` without what only a cluster knows, each with whether it is certain, and the status.
+fn list_records(client: &Client, query: &Query, flags: &[&str]) -> (BTreeMap<String, bool>, Value) {
+    let arguments = query.to_arguments();
+    let arguments = Vec::from_iter(
+        arguments
+            .iter()
+            .map(String::as_str)
+            .chain(flags.iter().copied()),
+    );
+    let output = client
+        .run(&[&arguments[..], &["--output=ndjson"]].concat())
+        .unwrap();
+    let records = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>();
+    let mut records = Vec::from_iter(records.map(Result::unwrap));
+    let summary = records.pop().expect(&output.stderr);
+    let describe_record = |record: &Value| match record["type"] == "trace" {
+        true => (record["trace_id"].to_string(), record["match"] == "certain"),
+        false => (record.to_string(), true),
+    };
+    (
+        records.iter().map(describe_record).collect(),
+        summary["status"].clone(),
+    )
+}
+
+#[test]
+fn random_queries_on_a_saved_result_equal_those_on_the_cluster() {
+    let _machine = share_machine();
+    for seed in 0..4 {
+        let (directory, files) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let (mut rng, is_linked) = (StdRng::seed_from_u64(seed), seed % 2 == 1);
+        let create_logs = [RandomLogs::create, RandomLogs::create_linked][usize::from(is_linked)];
+        let mut logs = create_logs(&mut rng, directory.path()).unwrap();
+        logs.write_until(Micros::MAX).unwrap();
+        let cluster = start_cluster(directory.path());
+        let export = [
+            "search",
+            "*",
+            "--since=all",
+            "--limit=all",
+            "--fields=region",
+        ];
+        let (from, offline) = save_result(&cluster.client, &export, &files.path().join("all"));
+        for _ in 0..30 {
+            let mut query =
+                [draw_query, draw_linked_query][usize::from(is_linked)](&mut rng, &logs);
+            query.limit = None;
+            let is_pattern = matches!(query.operation, Operation::Traces { .. });
+            let text = query.operation.get_text();
+            // The file may lack the event that refutes such a match.
+            let is_refutable =
+                is_pattern && ["not {", "duration"].iter().any(|it| text.contains(it));
+            if is_refutable || matches!(query.operation, Operation::Fields { .. }) {
+                continue;
+            }
+            let expected = list_records(&cluster.client, &query, &[]);
+            assert_eq!(
+                list_records(&offline, &query, &[&from]),
+                expected,
+                "{seed}: {query}"
+            );
+            if !query.is_aggregate() && !text.contains("region") {
+                let arguments = query.to_arguments();
+                let arguments = Vec::from_iter(arguments.iter().map(String::as_str));
+                let (own, _) = save_result(&cluster.client, &arguments, &files.path().join("own"));
+                assert_eq!(
+                    list_records(&offline, &query, &[&own]),
+                    expected,
+                    "{seed}: {query}"
+                );
+            }
+        }
+    }
 }

@@ -150,6 +150,7 @@ impl Summary {
             stats: _,
             plan: _,
             files: _,
+            clocks: _,
         } = self;
         let reason = reason.as_deref().unwrap_or("no reason given");
         if *status == Status::Refused {

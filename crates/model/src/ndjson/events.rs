@@ -4,8 +4,8 @@ use super::shared_events::{JsonSharedEvent, restore_links};
 use super::{JsonTime, is_false};
 use crate::display::EventParser;
 use crate::record::{
-    Certainty, ClockCorrection, Columns, ContentFields, EventId, Line, LineKey, Part, Placement,
-    Span, Trace,
+    Certainty, ClockCorrection, Columns, ContentFields, EventId, Line, LineKey, OwnedAlternative,
+    ParseDetails, ParseResult, Part, Placement, Span, Trace,
 };
 use crate::timeline::place_as_logged;
 use base64::Engine;
@@ -173,6 +173,61 @@ pub(super) struct JsonLine {
     /// The event of a trace has a timestamp in whole seconds.
     #[serde(default, skip_serializing_if = "is_false")]
     whole_second: bool,
+    /// Absent up to 0.4.0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    parse: Option<JsonParse>,
+}
+
+/// A [`ParseResult`] that is known, with the line's resolution.
+#[derive(Serialize, Deserialize)]
+struct JsonParse {
+    resolution: Resolution,
+    #[serde(default, skip_serializing_if = "is_false")]
+    lone_request_id: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    request_id: Option<CompactString>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    more_trace_ids: Vec<CompactString>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    alternatives: Vec<OwnedAlternative>,
+}
+
+impl JsonParse {
+    fn new(parse: ParseResult, resolution: Resolution) -> Option<JsonParse> {
+        // No `..`, so that a new field must be saved.
+        let ParseResult {
+            is_known,
+            has_lone_request_id,
+            details,
+        } = parse;
+        let ParseDetails {
+            request_id,
+            more_trace_ids,
+            alternatives,
+        } = details.map(|details| *details).unwrap_or_default();
+        is_known.then_some(JsonParse {
+            resolution,
+            lone_request_id: has_lone_request_id,
+            request_id,
+            more_trace_ids,
+            alternatives,
+        })
+    }
+}
+
+impl From<JsonParse> for ParseResult {
+    fn from(parse: JsonParse) -> ParseResult {
+        let details = ParseDetails {
+            request_id: parse.request_id,
+            more_trace_ids: parse.more_trace_ids,
+            alternatives: parse.alternatives,
+        };
+        ParseResult {
+            is_known: true,
+            has_lone_request_id: parse.lone_request_id,
+            details: (details != ParseDetails::default()).then(|| details.into()),
+        }
+    }
 }
 
 /// The indexes of `steps`.
@@ -227,6 +282,7 @@ impl JsonLine {
             first_error: false,
             possible_first_error: false,
             whole_second: false,
+            parse: JsonParse::new(line.parse, line.resolution),
             steps: list_steps(line.steps),
         }
     }
@@ -254,11 +310,12 @@ impl From<JsonLine> for Line {
             },
             stream: 0,
             position: 0,
-            resolution: if line.whole_second {
-                Resolution::Second
-            } else {
-                Resolution::default()
+            resolution: match &line.parse {
+                Some(parse) => parse.resolution,
+                None if line.whole_second => Resolution::Second,
+                None => Resolution::default(),
             },
+            parse: line.parse.map(Into::into).unwrap_or_default(),
             level: line.level,
             content: content.into(),
             parts: line.parts,
@@ -414,6 +471,7 @@ impl From<JsonTrace> for Trace {
             is_whole: trace.whole.unwrap_or(true),
             spans,
             events,
+            clocks: None,
         }
     }
 }

@@ -5,8 +5,8 @@ use super::events::JsonLine;
 use super::reports::JsonRow;
 use super::shared_events::restore_shared_text;
 use super::summary::JsonSummary;
-use crate::record::Record;
-use crate::request::Request;
+use crate::record::{Record, Summary};
+use crate::request::{Operation, Request};
 use crate::shares::split_into_shares;
 use std::collections::VecDeque;
 use std::io::{self, BufRead, Read};
@@ -39,7 +39,7 @@ pub struct ResultReader<R> {
 pub struct SavedResult {
     /// If the input ends before the summary, it is `None`, or has only the group names of the rows.
     pub request: Option<Request>,
-    /// Without what the format leaves out: the streams, positions and resolutions of lines.
+    /// Without what the format leaves out: the streams and positions of lines.
     pub records: Vec<Record>,
 }
 
@@ -80,6 +80,30 @@ fn parse_entry(line: &[u8]) -> Entry {
         Err(cause) if cause.is_eof() && !line.ends_with(b"\n") => return Entry::Cut,
         Err(cause) => return Entry::Invalid(cause),
     })
+}
+
+/// Truncates `summary` unless `records` have as many lines and traces as it has returned. More are of an earlier result
+/// without its end.
+fn check_record_count(records: &[Record], request: &Request, summary: &mut Summary) {
+    let expected_count = match request.operation {
+        Operation::Context { .. } => return,
+        _ if request.options.analysis.is_some() || request.operation.get_aggregate().is_some() => 0,
+        Operation::Search { .. } | Operation::Traces { .. } | Operation::Trace { .. } => {
+            summary.returned
+        }
+        _ => 0,
+    };
+    let is_result = |record: &&Record| match record {
+        Record::Line(line) => !line.is_context,
+        record => record.as_trace().is_some(),
+    };
+    let count = records.iter().filter(is_result).count() as u64;
+    if count != expected_count {
+        summary.count.exact = false;
+        summary.truncate(format!(
+            "the file has {count} lines or traces before a summary of {expected_count}, so a part of a result is missing"
+        ));
+    }
 }
 
 impl<R: BufRead> ResultReader<R> {
@@ -143,6 +167,9 @@ impl<R: BufRead> ResultReader<R> {
             }
         }
         restore_shared_text(&mut records);
+        if let Some((request, summary)) = request.as_ref().zip(summary.as_mut()) {
+            check_record_count(&records, request, summary);
+        }
         let request = request.or_else(|| rows.first().map(JsonRow::infer_request));
         if let Some(request) = &request {
             records.extend((rows.into_iter()).map(|row| Record::Row(row.into_row(request))));

@@ -74,6 +74,7 @@ impl JsonSharedEvent {
             is_context: false,
             is_last_in_file: false,
             columns: Default::default(),
+            parse: Default::default(),
             duration: None,
             placement: Placement {
                 span: self.span,
@@ -103,7 +104,7 @@ pub(super) fn restore_shared_text(records: &mut [Record]) {
                 shared_lines.entry(line.key.clone()).or_default().push(line);
             } else {
                 for shared in shared_lines.remove(&line.key).into_iter().flatten() {
-                    shared.content = line.content.clone();
+                    (shared.content, shared.parse) = (line.content.clone(), line.parse.clone());
                     (shared.resolution, shared.duration) = (line.resolution, line.duration);
                 }
             }

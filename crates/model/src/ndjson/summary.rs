@@ -6,7 +6,7 @@ use crate::aggregate::{AggregateSpec, GroupBy, SortOrder};
 use crate::causes::Analysis;
 use crate::coverage::{Coverage, DeletedContent, Gap, GapReason, NodeCoverage, NodeStatus, Round};
 use crate::links::FieldOptions;
-use crate::record::{Count, Estimate, LineKey, Plan, Stats, Status, Summary};
+use crate::record::{Count, Estimate, LineKey, Plan, ResultClocks, Stats, Status, Summary};
 use crate::request::{Operation, Options, Request};
 use insitu_query::Micros;
 use insitu_query::syntax::is_pattern_text;
@@ -39,6 +39,8 @@ pub(super) struct JsonSummary {
     groups: Option<Vec<String>>,
     query: JsonQuery,
     coverage: JsonCoverage,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    clocks: Option<ResultClocks>,
     stats: Stats,
     #[serde(skip_serializing_if = "Option::is_none")]
     plan: Option<Plan>,
@@ -503,6 +505,7 @@ impl JsonSummary {
             groups: summary.groups,
             query: JsonQuery::new(request),
             coverage: JsonCoverage::new(summary.coverage),
+            clocks: summary.clocks,
             stats: summary.stats,
             plan: summary.plan,
         }
@@ -523,6 +526,7 @@ impl JsonSummary {
             first_seen: self.first_seen.map(|time| time.0),
             groups: self.groups,
             coverage: self.coverage.into_coverage(),
+            clocks: self.clocks,
             stats: self.stats,
             plan: self.plan,
         };

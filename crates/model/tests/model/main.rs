@@ -39,6 +39,7 @@ fn build_line(node: &str, position: u64, time: i64) -> Line {
         is_context: false,
         is_last_in_file: false,
         columns: Default::default(),
+        parse: Default::default(),
         duration: None,
         placement: Default::default(),
         ids: None,

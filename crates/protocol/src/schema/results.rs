@@ -6,8 +6,9 @@ use insitu_model::coverage::{
 };
 use insitu_model::record::{
     Certainty, ClockCorrection, Count, Estimate, EventId, Line, LineContent, LineIds, LineKey,
-    ListedFile, LogReadCause, NodeHealth, NodeReport, Part, Placement, Plan, Progress, Record,
-    RoundStats, RunningQuery, Span, Stats, Status, Summary, Trace,
+    ListedFile, LogReadCause, NodeHealth, NodeReport, OwnedAlternative, OwnedReading, ParseDetails,
+    ParseResult, Part, Placement, Plan, Progress, Record, RoundStats, RunningQuery, Span, Stats,
+    Status, Summary, Trace,
 };
 use insitu_model::store::{SnapshotReport, StoreStatus};
 use insitu_model::timeline::{LoggedDuration, RecoveryEvidence};
@@ -51,6 +52,31 @@ tag_struct!(Line {
     14: placement,
     15: ids,
     16: columns,
+    17: parse,
+});
+tag_struct!(ParseResult {
+    1: is_known,
+    2: has_lone_request_id,
+    3: details,
+});
+tag_struct!(ParseDetails {
+    1: request_id,
+    2: more_trace_ids,
+    3: alternatives,
+});
+tag_struct!(OwnedAlternative {
+    1: reading,
+    2: setting,
+});
+tag_enum!(OwnedReading {
+    1: Ids {
+        1: trace_id,
+        2: request_id
+    },
+    2: Time(time),
+    3: Level(level),
+    4: Service(service),
+    5: Continuation
 });
 tag_struct!(LineIds {
     1: trace,
@@ -90,7 +116,8 @@ tag_struct!(Trace {
     5: is_truncated,
     6: is_whole,
     7: spans,
-    8: events,
+    8: events;
+    clocks
 });
 tag_struct!(Span {
     1: span_id,
@@ -147,7 +174,8 @@ tag_struct!(Summary {
     12: stats,
     13: plan,
     14: groups,
-    15: files
+    15: files;
+    clocks
 });
 tag_struct!(ListedFile {
     1: generation,

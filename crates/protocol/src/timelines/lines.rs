@@ -226,6 +226,7 @@ mod tests {
             is_context: false,
             placement: Default::default(),
             columns: Default::default(),
+            parse: Default::default(),
         };
         (fingerprint, line)
     }

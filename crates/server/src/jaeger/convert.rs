@@ -154,6 +154,7 @@ mod tests {
     #[test]
     fn the_root_span_names_the_access_groups_of_a_limited_user() {
         let summary = Summary {
+            clocks: None,
             revision: 1,
             is_final: true,
             status: Status::Complete,
@@ -189,6 +190,7 @@ mod tests {
             correction: None,
         };
         let trace = Trace {
+            clocks: None,
             trace_id: "1".repeat(32),
             certainty: Certainty::Certain,
             reason: None,

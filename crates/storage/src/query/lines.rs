@@ -386,6 +386,7 @@ pub(super) fn create_line(file: &LogFile, located: &LocatedEvent<'_, '_>) -> Lin
         is_context: false,
         is_last_in_file: false,
         columns: Default::default(),
+        parse: record::ParseResult::from_event(event),
         duration: find_logged_duration(event),
         placement: Placement::default(),
         ids: None,

@@ -9,9 +9,11 @@ mod repetitions;
 pub mod shared_files;
 pub mod snapshot_files;
 mod stem_services;
-mod undecided;
+pub mod undecided;
 mod unknown_pods;
-mod unknown_units;
+pub mod unknown_units;
+
+pub use readings::{UndecidedEvent, is_candidate_step};
 
 use crate::content::count_read_errors;
 use crate::query::node_snapshot::NodeSnapshot;
@@ -32,7 +34,7 @@ use std::sync::atomic::Ordering;
 
 const EXCESS_NOTICE: &str = "an event reaches the field limit of 90,000 array elements or 100,000 fields: only bare words match its further values, and aggregates lack them";
 
-fn describe_ambiguous_gap(gap: &Gap) -> Option<String> {
+pub fn describe_ambiguous_gap(gap: &Gap) -> Option<String> {
     let detail = gap.detail.as_ref()?;
     let path = gap.path.as_deref().unwrap_or("a log");
     (gap.reason == GapReason::Ambiguous).then(|| format!("{path} is {detail}"))
@@ -233,16 +235,11 @@ impl NodeSnapshot {
             .chain(self.findings.lock().notices.clone())
             .collect();
         let assumed_files = Vec::from_iter(self.findings.lock().assumed_files.clone());
-        let ambiguous_gaps = gaps.iter().filter(|gap| gap.reason == GapReason::Ambiguous);
-        let value_gaps = Vec::from_iter(
-            ambiguous_gaps.map(|gap| (gap, self.findings.lock().find_value_gap(gap))),
-        );
-        let has_only_ambiguous_values =
-            !value_gaps.is_empty() && value_gaps.iter().all(|entry| entry.1.is_some());
-        let doubtful_gaps = value_gaps.iter().filter(|entry| entry.1 != Some(false));
+        let (doubtful_gaps, has_only_ambiguous_values) =
+            self.findings.lock().list_doubtful_gaps(&gaps);
         SnapshotReport {
             ambiguous_logs: Vec::from_iter(
-                doubtful_gaps.filter_map(|(gap, _)| self.find_ambiguous_log(gap)),
+                (doubtful_gaps.into_iter()).filter_map(|gap| self.find_ambiguous_log(gap)),
             ),
             has_only_ambiguous_values,
             assumed: self.list_assumed_paths(assumed_files, window),

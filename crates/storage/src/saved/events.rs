@@ -1,9 +1,12 @@
-//! Makes a saved line an event again. Its fields come from its text, and its time, level, service and IDs from its record.
+//! Makes a saved line an event again. Its fields come from its text, and its time, level, service, IDs and other
+//! readings from its record.
 
 use insitu_formats::{
-    Event, EventReader, Field, Format, FormatConfig, LineFormat, ReadState, Role,
+    Event, EventReader, Field, Format, FormatConfig, LineFormat, ReadState, Reading, Resolution,
+    Role, TimeSource,
 };
 use insitu_model::record::Line;
+use insitu_query::Micros;
 use std::ops::ControlFlow;
 use std::sync::{Arc, LazyLock};
 
@@ -96,7 +99,28 @@ fn restore_event<T>(
     }
     let all_fields = (!added_fields.is_empty()).then(|| [parsed.fields, &added_fields].concat());
     let message = (!rest.is_empty()).then(|| [parsed.message, rest].join(&b'\n'));
+    let details = line.parse.details.as_deref();
+    let more_trace_ids = details.iter().flat_map(|it| &it.more_trace_ids);
+    let more_trace_ids = Vec::from_iter(more_trace_ids.map(|id| id.as_bytes()));
+    let alternatives = details.iter().flat_map(|it| &it.alternatives);
+    let alternatives = match line.parse.is_known {
+        true => Vec::from_iter(alternatives.map(Into::into)),
+        // The source's settings have decided an aspect in which the record differs from the parse.
+        false => Vec::from_iter(parsed.alternatives.iter().copied().filter(
+            |it| match it.reading {
+                Reading::Ids { .. } => parsed.trace_id == saved.trace_id.map(str::as_bytes),
+                Reading::Level(_) => parsed.level == line.level,
+                Reading::Service(_) => parsed.service == Some(saved.service.as_bytes()),
+                Reading::Time(_) | Reading::Continuation => false,
+            },
+        )),
+    };
     let mut event = Event {
+        resolution: match (line.parse.is_known, parsed.time_source) {
+            (true, _) => line.resolution,
+            (false, TimeSource::Own) => parsed.resolution,
+            (false, _) => Resolution::Second.widen(Micros::MAX, Micros::MAX),
+        },
         frame: parsed.frame.clone(),
         raw: saved.text,
         time: line.key.time,
@@ -107,11 +131,16 @@ fn restore_event<T>(
         span_id: saved.span_id.map(str::as_bytes),
         parent_span_id: saved.parent_span_id.map(str::as_bytes),
         fields: all_fields.as_deref().unwrap_or(parsed.fields),
-        alternatives: &[],
+        alternatives: &alternatives,
         skeleton: None,
         ..*parsed
     };
-    if event.trace_id != parsed.trace_id {
+    if line.parse.is_known || line.parse.has_lone_request_id || details.is_some() {
+        event.has_trace_id = event.trace_id.is_some() && !line.parse.has_lone_request_id;
+        let request_id = details.and_then(|it| Some(it.request_id.as_ref()?.as_bytes()));
+        event.request_id = request_id.or(event.trace_id.filter(|_| !event.has_trace_id));
+        event.more_trace_ids = &more_trace_ids;
+    } else if event.trace_id != parsed.trace_id {
         event.has_trace_id = event.trace_id.is_some() && event.trace_id != parsed.request_id;
         event.request_id = parsed.request_id.filter(|_| event.trace_id.is_some());
         event.more_trace_ids = &[];

@@ -1,8 +1,12 @@
 //! A query's calls on the events of a saved result.
 
-use super::SavedLogs;
+mod doubts;
+
 use super::events::LineParser;
-use crate::query::select::selection::{Projection, Value, split_field_names};
+use super::{SavedLogs, clip_gaps};
+use crate::query::report::findings::Findings;
+use crate::query::report::{describe_ambiguous_gap, is_candidate_step};
+use crate::query::select::selection::{Projection, Selection, Value, split_field_names};
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
 use insitu_model::causes::masking::write_template;
 use insitu_model::causes::templates::Templates;
@@ -39,11 +43,16 @@ pub(super) struct SavedSnapshot {
     id_presence: OnceLock<IdPresence>,
     /// Set once a call has named a pod's label, which no saved result has.
     needs_pod_labels: AtomicBool,
+    /// They start with the saved gaps.
+    findings: Mutex<Findings>,
 }
 
 impl SavedSnapshot {
     pub fn new(logs: Arc<SavedLogs>, work: Arc<Work>) -> SavedSnapshot {
+        let mut findings = Findings::default();
+        findings.gaps.clone_from(&logs.node.gaps);
         SavedSnapshot {
+            findings: Mutex::new(findings),
             logs,
             work,
             fields: OnceLock::new(),
@@ -196,6 +205,10 @@ impl Snapshot for SavedSnapshot {
     fn find_lines(&self, search: &LineSearch<'_>) -> FoundLines {
         let mut lines = Vec::new();
         self.visit_matches(search.filter, search.window, |line, _| lines.push(line));
+        self.report_doubts(&Selection {
+            needs_locators: true,
+            ..Selection::from_filter(search.filter, search.window, Projection::default())
+        });
         let count = if search.needs_count { lines.len() } else { 0 };
         let compare =
             |left: &LineKey, right: &LineKey| compare_results(left, right, search.is_reversed);
@@ -264,6 +277,7 @@ impl Snapshot for SavedSnapshot {
                 aggregate.add_logged(spec, parsed.time, &Vec::from_iter(values), 1, value);
             }
         });
+        self.report_doubts(&Selection::from_filter(filter, window, projection));
         aggregate
     }
 
@@ -275,6 +289,11 @@ impl Snapshot for SavedSnapshot {
             write_template(parsed.event, &mut template);
             templates.add_event(&template, parsed, log_start.unwrap_or(parsed.time));
         });
+        let projection = Projection {
+            targets: vec![Target::Level, Target::Service, Target::Message],
+            ..Projection::default()
+        };
+        self.report_doubts(&Selection::from_filter(filter, window, projection));
         templates
     }
 
@@ -311,29 +330,37 @@ impl Snapshot for SavedSnapshot {
     fn exclude_late_lines(&self, _late_lines: &LateLines) {}
 
     fn get_report(&self, window: Window) -> SnapshotReport {
-        let gaps = (self.logs.node.gaps.iter()).filter(|gap| gap.window.overlaps(window));
-        let clip_gap = |gap: &Gap| Gap {
-            window: gap.window.intersect(window),
-            ..gap.clone()
-        };
-        let mut report = SnapshotReport {
-            snapshot_time: get_current_time(),
-            gaps: gaps.map(clip_gap).collect(),
-            ..SnapshotReport::default()
-        };
-        for (stream, source) in (0..).zip(&self.logs.sources) {
-            if source.has_unknown_pod_labels && self.needs_pod_labels.load(Relaxed) {
-                report.ambiguous_logs.push((get_log_id(stream), window));
-                report.gaps.push(Gap {
-                    window,
-                    reason: GapReason::Ambiguous,
-                    path: Some(source.path.clone()),
-                    round: None,
-                    detail: Some(POD_LABELS_DETAIL.into()),
-                });
-            }
+        let (findings, sources) = (self.findings.lock(), &self.logs.sources);
+        let mut gaps = clip_gaps(&findings.gaps, window);
+        let needs_pod_labels = self.needs_pod_labels.load(Relaxed);
+        let pod_sources =
+            (sources.iter()).filter(|it| it.has_unknown_pod_labels && needs_pod_labels);
+        gaps.extend(pod_sources.map(|source| Gap {
+            window,
+            reason: GapReason::Ambiguous,
+            path: Some(source.path.clone()),
+            round: None,
+            detail: Some(POD_LABELS_DETAIL.into()),
+        }));
+        let (doubtful_gaps, has_only_ambiguous_values) = findings.list_doubtful_gaps(&gaps);
+        let mut ambiguous_logs = Vec::new();
+        for (gap, path) in
+            (doubtful_gaps.into_iter()).filter_map(|it| Some((it, it.path.as_ref()?)))
+        {
+            // A gap may name its stream, whose rotations have longer paths.
+            let streams = (0..)
+                .zip(sources)
+                .filter(|(_, it)| it.path.starts_with(path));
+            ambiguous_logs.extend(streams.map(|(stream, _)| (get_log_id(stream), gap.window)));
         }
-        report
+        SnapshotReport {
+            snapshot_time: get_current_time(),
+            notices: gaps.iter().filter_map(describe_ambiguous_gap).collect(),
+            ambiguous_logs,
+            has_only_ambiguous_values,
+            gaps,
+            ..SnapshotReport::default()
+        }
     }
 }
 
@@ -359,6 +386,14 @@ impl LinkSnapshot for SavedSnapshot {
         })
     }
 
+    fn has_undecided_ids(&self, window: Window) -> bool {
+        let mut is_found = false;
+        self.visit_undecided_events(|undecided, _| {
+            is_found |= window.contains(undecided.event.time) && undecided.event.has_undecided_ids()
+        });
+        is_found
+    }
+
     fn read_fact_tuples(
         &self,
         steps: &[StepScan],
@@ -371,6 +406,13 @@ impl LinkSnapshot for SavedSnapshot {
         for step in steps {
             self.record_pod_label_use(&step.filter, &projection.targets);
         }
+        self.findings.lock().has_candidate_step |=
+            (steps.last()).is_some_and(|step| is_candidate_step(&step.filter));
+        self.report_doubts(&Selection::from_steps(
+            steps,
+            &fields.ids,
+            projection.clone(),
+        ));
         let window = steps.iter().map(|step| step.window).reduce(Window::unite);
         let mut run = TupleRun::default();
         self.visit_window(window.unwrap_or(Window::ALL), |line, parsed| {
@@ -441,6 +483,9 @@ impl LinkSnapshot for SavedSnapshot {
         steps: &[StepScan],
         visit: &(dyn Fn(&FoundEvent<'_>) -> ControlFlow<()> + Sync),
     ) {
+        self.visit_undecided_events(|event, findings| {
+            event.check_lookup(&self.get_fields().ids, ids, window, findings)
+        });
         let requested = foldhash::HashSet::from_iter(ids);
         self.visit_window(window, |line, parsed| {
             let ids = &self.list_ids(parsed);

@@ -270,6 +270,7 @@ impl Request {
             is_context: false,
             is_last_in_file: false,
             columns: Default::default(),
+            parse: Default::default(),
             duration: None,
             placement: Default::default(),
             ids: None,

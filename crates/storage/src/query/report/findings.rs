@@ -106,6 +106,15 @@ impl Findings {
             .copied()
     }
 
+    /// The `ambiguous` ones of `gaps` that may have an event of a result, and [`insitu_model::store::SnapshotReport::has_only_ambiguous_values`].
+    pub fn list_doubtful_gaps<'a>(&self, gaps: &'a [Gap]) -> (Vec<&'a Gap>, bool) {
+        let mut gaps = Vec::from_iter(gaps.iter().filter(|gap| gap.reason == GapReason::Ambiguous));
+        let has_only_values =
+            !gaps.is_empty() && gaps.iter().all(|gap| self.find_value_gap(gap).is_some());
+        gaps.retain(|gap| self.find_value_gap(gap) != Some(false));
+        (gaps, has_only_values)
+    }
+
     /// The gaps with one [key](Gap::get_key) become one, which spans all their windows.
     pub fn add_gap(&mut self, path: Option<String>, window: Window, error: &ReadError) {
         let gap = create_gap(path, window, error);

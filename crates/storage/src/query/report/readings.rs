@@ -5,9 +5,14 @@
 mod lookups;
 mod marked_ranges;
 mod matching_blocks;
+mod saved;
 mod selections;
 
+pub use saved::UndecidedEvent;
+pub use selections::is_candidate_step;
+
 use crate::query::node_snapshot::NodeSnapshot;
+use crate::query::report::findings::Findings;
 use crate::snapshot::log_file::LogFile;
 use foldhash::HashMap;
 use insitu_formats::{Alternative, Aspects, Event, Level, Reading};
@@ -40,6 +45,24 @@ trait Question: Sync {
     fn is_lookup(&self) -> bool;
 }
 
+impl Findings {
+    fn add_reading_gap(
+        &mut self,
+        question: &impl Question,
+        path: String,
+        alternative: &Alternative<'_>,
+        window: Window,
+    ) {
+        let detail = alternative.describe();
+        match alternative.reading {
+            Reading::Level(_) | Reading::Service(_) if !question.is_lookup() => {
+                self.add_value_gap(path, window, detail, true);
+            }
+            _ => self.add_gap(Some(path), window, &ReadError::Ambiguous(detail)),
+        }
+    }
+}
+
 impl NodeSnapshot {
     fn add_reading_gap(
         &self,
@@ -48,17 +71,8 @@ impl NodeSnapshot {
         alternative: &Alternative<'_>,
         window: Window,
     ) {
-        let (path, mut findings) = (file.get_path().into_owned(), self.findings.lock());
-        match alternative.reading {
-            Reading::Level(_) | Reading::Service(_) if !question.is_lookup() => {
-                findings.add_value_gap(path, window, alternative.describe(), true);
-            }
-            _ => findings.add_gap(
-                Some(path),
-                window,
-                &ReadError::Ambiguous(alternative.describe()),
-            ),
-        }
+        let path = file.get_path().into_owned();
+        (self.findings.lock()).add_reading_gap(question, path, alternative, window);
     }
 
     /// Compares `event` with its other readings of `aspects`, which lack [`Aspects::BOUNDARY`].

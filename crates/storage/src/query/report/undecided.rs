@@ -6,21 +6,37 @@ use crate::query::node_snapshot::NodeSnapshot;
 use crate::query::scan::ScanTask;
 use crate::query::select::selection::{Projection, Selection, Value};
 use crate::snapshot::log_file::LogFile;
+use insitu_formats::Event;
 use insitu_formats::limits::MAX_FIELD_COUNT;
 use insitu_index::events::{LocatedEvent, TimeRange};
 use insitu_logfiles::ReadError;
 use insitu_model::aggregate::{AggregateSpec, is_packed};
 use insitu_model::timeline::find_duration_readings;
-use insitu_query::filter::{Filter, Predicate, Target};
+use insitu_query::filter::{Filter, Predicate, SourceFields, Target};
 use insitu_query::ids::{IdKinds, RankMask};
 use insitu_query::number::{CommaMeaning, split_list};
 use insitu_query::time::Window;
 use std::ops::ControlFlow;
 
 const EXCESS_DETAIL: &str = "an event has values past the field limit";
-const COMMA_DETAIL: &str = "a value such as 123,456 may be one number, a list or a decimal";
-const REPEATED_KEY_DETAIL: &str =
+pub const COMMA_DETAIL: &str = "a value such as 123,456 may be one number, a list or a decimal";
+pub const REPEATED_KEY_DETAIL: &str =
     "a record has the summed field twice with one value, which may be one amount or two";
+
+/// Whether the commas in a value of `target`, which is the summed field `name`, have several readings.
+pub fn has_ambiguous_summand(
+    name: &str,
+    target: &Target,
+    event: &Event<'_>,
+    source: &SourceFields,
+) -> bool {
+    let mut values = target.list_elements(event, source).flat_map(split_list);
+    values.any(|value| {
+        CommaMeaning::from_name(name)
+            .remove_grouping(value)
+            .is_none()
+    })
+}
 
 impl NodeSnapshot {
     /// Call it after `selection` has run.
@@ -71,14 +87,10 @@ impl NodeSnapshot {
             return;
         };
         let target = self.get_fields().extracts.find_target(name);
-        let meaning = CommaMeaning::from_name(name);
         let conditions = vec![filter.clone(), target.build_comma_filter()];
         let window = window.exclude_far_future(self.time);
         self.report_ambiguous_events(conditions, window, |file, located| {
-            let values = target.list_elements(located.event, file.get_fields());
-            (values.flat_map(split_list))
-                .any(|value| meaning.remove_grouping(value).is_none())
-                .then_some(false)
+            has_ambiguous_summand(name, &target, located.event, file.get_fields()).then_some(false)
         });
     }
 

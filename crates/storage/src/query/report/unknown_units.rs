@@ -3,10 +3,28 @@
 use crate::query::node_snapshot::NodeSnapshot;
 use crate::query::select::selection::Selection;
 use insitu_query::filter::{Filter, Predicate};
-use insitu_query::ids::RankMask;
+use insitu_query::ids::{IdFields, RankMask};
 use insitu_query::time::Window;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
+
+/// For each field that `filter` compares with a duration: the filter of the events whose result depends on its unit, and
+/// the detail of their gap. With `ids`, only the events that have one count.
+pub fn list_unit_dependences(filter: &Filter, ids: Option<&IdFields>) -> Vec<(Filter, String)> {
+    let predicates = filter.get_predicates().into_iter();
+    let names = BTreeSet::from_iter(predicates.filter_map(Predicate::get_name_without_unit));
+    let build_dependence = |name: &str| {
+        let mut conditions = vec![filter.build_unit_dependence_filter(name)];
+        conditions.extend(ids.map(|ids| ids.build_presence_filter(RankMask::MAX)));
+        let detail = format!(
+            "`{name}` has numbers without a unit: compare it with a plain number, or state the unit \
+                 in the source, as in fields = {{ {name}_ms = \"{name}\" }} if it is milliseconds, \
+                 and else with `_seconds`, `_us` or `_ns`"
+        );
+        (Filter::And(conditions), detail)
+    };
+    names.into_iter().map(build_dependence).collect()
+}
 
 impl NodeSnapshot {
     /// `filter` and `window` are those of a step of `selection`.
@@ -16,16 +34,7 @@ impl NodeSnapshot {
         filter: &Filter,
         window: Window,
     ) {
-        let predicates = filter.get_predicates().into_iter();
-        for name in BTreeSet::from_iter(predicates.filter_map(Predicate::get_name_without_unit)) {
-            let mut conditions = vec![filter.build_unit_dependence_filter(name)];
-            conditions.extend((selection.ids).map(|ids| ids.build_presence_filter(RankMask::MAX)));
-            let undecided = Filter::And(conditions);
-            let detail = format!(
-                "`{name}` has numbers without a unit: compare it with a plain number, or state the unit \
-                 in the source, as in fields = {{ {name}_ms = \"{name}\" }} if it is milliseconds, \
-                 and else with `_seconds`, `_us` or `_ns`"
-            );
+        for (undecided, detail) in list_unit_dependences(filter, selection.ids) {
             self.check_once(format!("{undecided:?}"), window, || {
                 // By path, since threads visit the files in any order: the times, and whether the result has an event.
                 let found = Mutex::new(BTreeMap::new());

@@ -10,12 +10,12 @@ use insitu_query::filter::SourceFields;
 use insitu_query::ids::{Id, IdField, IdFields, LoggedId, Rank};
 use insitu_query::time::Window;
 
-struct Lookup<'a> {
-    fields: &'a IdFields,
-    fingerprint_seed: u64,
+pub(super) struct Lookup<'a> {
+    pub fields: &'a IdFields,
+    pub fingerprint_seed: u64,
     /// `None` stands for any ID.
-    fingerprints: Option<HashSet<u64>>,
-    window: Window,
+    pub fingerprints: Option<HashSet<u64>>,
+    pub window: Window,
 }
 
 impl Lookup<'_> {
@@ -35,7 +35,7 @@ impl Lookup<'_> {
 }
 
 /// For the events that have one of the IDs as a primary ID.
-struct EventQuestion<'a>(Lookup<'a>);
+pub(super) struct EventQuestion<'a>(pub Lookup<'a>);
 
 impl Question for EventQuestion<'_> {
     /// Whether the lookup finds it.

@@ -17,7 +17,7 @@ use insitu_query::time::Window;
 /// A parse of an event's frame alone finds the marks of these aspects.
 const LOCAL_ASPECTS: u8 = Aspects::IDS | Aspects::LEVEL | Aspects::SERVICE;
 
-fn is_candidate_step(filter: &Filter) -> bool {
+pub fn is_candidate_step(filter: &Filter) -> bool {
     matches!(
         filter,
         Filter::Predicate(Predicate {
@@ -28,7 +28,7 @@ fn is_candidate_step(filter: &Filter) -> bool {
 }
 
 /// One step of a selection.
-struct StepQuestion<'a> {
+pub(super) struct StepQuestion<'a> {
     selection: &'a Selection<'a>,
     filter: &'a Filter,
     predicates: Vec<&'a Predicate>,
@@ -47,14 +47,28 @@ struct Contribution {
 }
 
 #[derive(Clone)]
-struct Host {
+pub(super) struct Host {
     is_in_window: bool,
     has_ids: bool,
     /// By predicate.
     results: Vec<bool>,
 }
 
-impl StepQuestion<'_> {
+impl<'a> StepQuestion<'a> {
+    pub(super) fn new(
+        selection: &'a Selection<'a>,
+        (filter, window): (&'a Filter, Window),
+        fingerprint_seed: u64,
+    ) -> StepQuestion<'a> {
+        StepQuestion {
+            selection,
+            filter,
+            predicates: filter.get_predicates(),
+            window,
+            fingerprint_seed,
+        }
+    }
+
     /// `None` if the selection needs no IDs.
     fn list_primary_ids(&self, event: &Event<'_>, source: &SourceFields) -> Option<Vec<Id>> {
         let fields = self.selection.ids?;
@@ -94,7 +108,7 @@ impl StepQuestion<'_> {
     }
 
     /// The aspects whose reading can change the answer.
-    fn get_aspects(&self) -> u8 {
+    pub(super) fn get_aspects(&self) -> u8 {
         let projection = &self.selection.projection;
         let needs_errors = projection.facts.is_some_and(|spec| spec.needs_errors);
         (projection.targets.iter()).fold(self.filter.get_aspects(), |aspects, target| {
@@ -200,13 +214,8 @@ impl NodeSnapshot {
         for &(filter, window) in (selection.steps.iter())
             .filter(|step| marked_aspects != 0 && !is_candidate_step(step.0))
         {
-            let question = StepQuestion {
-                selection,
-                filter,
-                predicates: filter.get_predicates(),
-                window,
-                fingerprint_seed: self.shared.fingerprint_seed,
-            };
+            let question =
+                StepQuestion::new(selection, (filter, window), self.shared.fingerprint_seed);
             let aspects = marked_aspects & question.get_aspects();
             let projection = &selection.projection;
             let key = (

@@ -1,0 +1,102 @@
+//! The clocks by which a result's traces were matched. A saved result keeps them for `--from`.
+
+use insitu_query::Micros;
+use insitu_query::time::Window;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// Every JSON tool keeps the integers below 2^53 as they are.
+const JSON_WINDOW: Window = Window {
+    since: 0,
+    until: 1 << 52,
+};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ResultClocks {
+    /// The bound on the difference between two clocks without a measurement.
+    pub skew: Micros,
+    /// The coordinator, whose clock the offsets refer to.
+    pub reference: String,
+    /// By the name of a node with events in the result: disjoint periods in ascending order.
+    pub offsets: BTreeMap<String, Vec<ClockPeriod>>,
+}
+
+/// A node's clock minus the reference clock was within `low..=high` throughout `window`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClockPeriod {
+    pub low: Micros,
+    pub high: Micros,
+    pub window: Window,
+}
+
+impl ClockPeriod {
+    pub fn new(low: Micros, high: Micros, window: Window) -> ClockPeriod {
+        let window = window.intersect(JSON_WINDOW);
+        ClockPeriod { low, high, window }
+    }
+}
+
+impl ResultClocks {
+    /// Offsets from different reference clocks cannot be compared, so those only widen `skew`.
+    pub fn merge(&mut self, other: &ResultClocks) {
+        self.skew = self.skew.max(other.skew);
+        if self.offsets.is_empty() {
+            self.reference.clone_from(&other.reference);
+        }
+        if self.reference != other.reference && !other.offsets.is_empty() {
+            self.skew = (self.skew.max(self.measure_spread())).max(other.measure_spread());
+            return self.offsets.clear();
+        }
+        for (node, other_periods) in &other.offsets {
+            let periods = self.offsets.entry(node.clone()).or_default();
+            periods.extend(other_periods);
+            periods.sort_by_key(|period| period.window.since);
+            periods.dedup_by(|next, kept| {
+                let is_overlapping = kept.window.overlaps(next.window);
+                if is_overlapping {
+                    (kept.low, kept.high) = (kept.low.min(next.low), kept.high.max(next.high));
+                    kept.window = kept.window.unite(next.window);
+                }
+                is_overlapping
+            });
+        }
+    }
+
+    /// The largest difference between two of the measured clocks and the reference clock.
+    fn measure_spread(&self) -> Micros {
+        let periods = self.offsets.values().flatten();
+        let (low, high) = periods.fold((0, 0), |(low, high), period| {
+            (period.low.min(low), period.high.max(high))
+        });
+        high.saturating_sub(low)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn merged_clocks_contain_each_measurement_or_have_a_bound_for_it() {
+        let create = |reference: &str, low, since| {
+            let period = ClockPeriod::new(low, low + 2, Window { since, until: 20 });
+            ResultClocks {
+                skew: 500,
+                reference: reference.into(),
+                offsets: [("b".into(), vec![period])].into(),
+            }
+        };
+        let mut clocks = create("a", -5000, 10);
+        clocks.merge(&create("a", -4999, 5));
+        let window = Window {
+            since: 5,
+            until: 20,
+        };
+        assert_eq!(
+            clocks.offsets["b"],
+            [ClockPeriod::new(-5000, -4997, window)]
+        );
+        clocks.merge(&create("c", 0, 5));
+        assert_eq!((clocks.skew, clocks.offsets.len()), (5000, 0));
+    }
+}
