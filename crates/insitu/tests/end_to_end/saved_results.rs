@@ -9,7 +9,7 @@ use insitu_testkit::time::{Micros, SECOND, format_time};
 use insitu_testkit::{Client, Operation, Query};
 use rand::prelude::*;
 use serde_json::{Value, json};
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
@@ -57,7 +57,7 @@ fn queries_on_a_whole_export_equal_those_on_the_cluster() {
         json!([
             trace["trace_id"],
             trace["match_time"],
-            std::collections::BTreeSet::from_iter(ids)
+            BTreeSet::from_iter(ids)
         ])
     };
     let trace_id = fixture
@@ -200,7 +200,11 @@ fn gaps_times_and_services_come_from_the_file() {
 }
 
 /// The records of `query` without what only a cluster knows, each with whether it is certain, and the status.
-fn list_records(client: &Client, query: &Query, flags: &[&str]) -> (BTreeMap<String, bool>, Value) {
+fn list_records(
+    client: &Client,
+    query: &Query,
+    flags: &[&str],
+) -> (BTreeSet<(String, bool)>, Value) {
     let arguments = query.to_arguments();
     let arguments = Vec::from_iter(
         arguments
@@ -254,21 +258,22 @@ fn random_queries_on_a_saved_result_equal_those_on_the_cluster() {
             if is_refutable || matches!(query.operation, Operation::Fields { .. }) {
                 continue;
             }
-            let expected = list_records(&cluster.client, &query, &[]);
-            assert_eq!(
-                list_records(&offline, &query, &[&from]),
-                expected,
-                "{seed}: {query}"
-            );
-            if !query.is_aggregate() && !text.contains("region") {
+            let (expected, expected_status) = list_records(&cluster.client, &query, &[]);
+            let check_records = |flag: &str| {
+                let (records, status) = list_records(&offline, &query, &[flag]);
+                let differences = Vec::from_iter(records.symmetric_difference(&expected));
+                assert_eq!(
+                    (differences, &status),
+                    (vec![], &expected_status),
+                    "{seed} {flag}: {query}"
+                );
+            };
+            check_records(&from);
+            if !query.operation.is_aggregate() && !text.contains("region") {
                 let arguments = query.to_arguments();
                 let arguments = Vec::from_iter(arguments.iter().map(String::as_str));
                 let (own, _) = save_result(&cluster.client, &arguments, &files.path().join("own"));
-                assert_eq!(
-                    list_records(&offline, &query, &[&own]),
-                    expected,
-                    "{seed}: {query}"
-                );
+                check_records(&own);
             }
         }
     }

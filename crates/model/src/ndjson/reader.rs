@@ -87,7 +87,7 @@ fn parse_entry(line: &[u8]) -> Entry {
 fn check_record_count(records: &[Record], request: &Request, summary: &mut Summary) {
     let expected_count = match request.operation {
         Operation::Context { .. } => return,
-        _ if request.options.analysis.is_some() || request.operation.get_aggregate().is_some() => 0,
+        _ if request.options.analysis.is_some() => 0,
         Operation::Search { .. } | Operation::Traces { .. } | Operation::Trace { .. } => {
             summary.returned
         }
