@@ -16,7 +16,7 @@ use insitu_query::filter::{CANONICAL_FIELDS, Filter, Predicate, Target, Test};
 use insitu_query::names::{is_same_name, is_within_name};
 use insitu_query::syntax::{parse_filter, parse_pattern, quote_value};
 use insitu_query::time::{SECOND, get_current_time, to_timestamp};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The timeout of each extra request. One that does not finish adds no notice.
 const TIMEOUT: Micros = 2 * SECOND;
@@ -34,7 +34,7 @@ struct Diagnosis<'a> {
     summary: &'a Summary,
 }
 
-/// Which fields of an aggregate had a value in the rows of a result.
+/// Which fields of an aggregate had a value in the rows of a result, and which columns in its lines.
 #[derive(Default)]
 pub struct SeenFields {
     has_rows: bool,
@@ -43,10 +43,18 @@ pub struct SeenFields {
     has_value: bool,
     has_distinct_value: bool,
     has_share: bool,
+    /// By the name in `--fields`.
+    columns: BTreeMap<String, bool>,
 }
 
 impl SeenFields {
     pub fn add_record(&mut self, record: &Record) {
+        for (name, values) in record.as_line().iter().flat_map(|line| &line.columns) {
+            match self.columns.get_mut(name) {
+                Some(has_value) => *has_value |= !values.is_empty(),
+                None => _ = self.columns.insert(name.clone(), !values.is_empty()),
+            }
+        }
         if let Record::Row(row) = record {
             self.has_rows |= row.count > 0;
             self.has_distinct_value |= row.distinct.is_some_and(|distinct| distinct.count > 0);
@@ -57,10 +65,16 @@ impl SeenFields {
         }
     }
 
-    /// The logged fields that `operation` aggregates, and that no row had.
+    /// The logged fields that `operation` aggregates and that no row had, or the columns that no line had.
     fn list_absent_names(&self, operation: &Operation) -> Vec<String> {
         let Some(spec) = operation.get_aggregate().filter(|_| self.has_rows) else {
-            return Vec::new();
+            let absent = self.columns.iter().filter(|(_, has_value)| !**has_value);
+            return Vec::from_iter(
+                absent.filter_map(|(name, _)| match Target::from_name(name) {
+                    Target::Named(name) => Some(name),
+                    _ => None,
+                }),
+            );
         };
         let groups = if let GroupBy::Fields(names) = &spec.by {
             names.as_slice()

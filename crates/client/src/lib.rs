@@ -20,6 +20,7 @@ mod saved_scope;
 mod shared_lines;
 
 pub use client::{Client, ClientError, ClientInventory, Response};
+pub use previous_period::PeriodOffset;
 pub use saved_scope::SavedScope;
 
 use result_clocks::ClockCollector;
@@ -71,7 +72,7 @@ pub enum Extension {
     /// Adds the untraced events that match `filter` on a trace's nodes during its seconds.
     Nearby { filter: String },
     /// Adds to each row of an aggregate its figures of this long before.
-    PreviousPeriod(Micros),
+    PreviousPeriod(PeriodOffset),
     /// Repeats a status request until every reachable node has indexed the logs that it had at the start.
     WaitIndexed { timeout: Option<Micros> },
     /// Leaves the nodes that need no attention out of a status.
@@ -149,7 +150,7 @@ pub async fn run_query(
             }
             Some(Extension::PreviousPeriod(offset)) => {
                 let (records, summary) =
-                    previous_period::compare_periods(&runner, request, *offset).await?;
+                    previous_period::compare_periods(&runner, request, offset).await?;
                 records.iter().for_each(|record| seen.add_record(record));
                 runner.send(records).await?;
                 summary

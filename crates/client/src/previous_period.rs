@@ -1,5 +1,9 @@
 //! `stats --offset`: runs an aggregate on two windows, and joins their rows.
 
+mod offset;
+
+pub use offset::PeriodOffset;
+
 use crate::runner::{Runner, Stop};
 use foldhash::HashMap;
 use insitu_model::aggregate::{AggregateSpec, DistinctCount, GroupBy, Measures, Row};
@@ -18,7 +22,7 @@ type Series = BTreeMap<Option<Micros>, Row>;
 pub async fn compare_periods(
     runner: &Runner<'_>,
     request: &Request,
-    offset: Micros,
+    offset: &PeriodOffset,
 ) -> Result<(Vec<Record>, Summary), Stop> {
     let spec = &request
         .operation
@@ -50,7 +54,7 @@ pub async fn compare_periods(
     mark_partial_periods(&mut rows, spec, offset, &summary.coverage, &previous);
     summary.returned = rows.len() as u64;
     let notices = (previous.notices.iter()).filter(|notice| !summary.notices.contains(notice));
-    let distance = format_duration(offset);
+    let distance = format_duration(offset.length);
     let notices = Vec::from_iter(notices.map(|notice| format!("{distance} earlier: {notice}")));
     summary.notices.extend(notices);
     summary.stats.elapsed_ms = match request.window.until {
@@ -65,16 +69,16 @@ pub async fn compare_periods(
 }
 
 /// `request` up to `end`, moved back by `offset`. It has all groups, since the first ones of the two periods may differ.
-fn build_previous_request(request: &Request, end: Micros, offset: Micros) -> Request {
+fn build_previous_request(request: &Request, end: Micros, offset: &PeriodOffset) -> Request {
     let mut previous = request.clone();
-    let since = request.window.since.saturating_sub(offset);
+    let since = offset.subtract_from(request.window.since);
     previous.window = Window {
         since,
-        until: end.saturating_sub(offset).max(since + 1),
+        until: offset.subtract_from(end).max(since + 1),
     };
     if let Operation::Stats { aggregate, .. } = &mut previous.operation {
         aggregate.top = None;
-        aggregate.shift_buckets(offset);
+        offset.shift_buckets(aggregate, previous.window);
     }
     previous
 }
@@ -91,7 +95,7 @@ fn join_rows(
     current: Vec<Record>,
     previous: Vec<Record>,
     spec: &AggregateSpec,
-    offset: Micros,
+    offset: &PeriodOffset,
     summary: &Summary,
 ) -> Vec<Row> {
     let mut indexes: HashMap<Vec<Option<String>>, usize> = HashMap::default();
@@ -112,8 +116,12 @@ fn join_rows(
     let gaps = summary.coverage.get_uncovered_windows();
     let window = get_covered_window(&summary.coverage);
     for previous in list_rows(previous).filter(|row| row.count > 0) {
+        let time = previous.time.map(|time| offset.add_to(time));
+        // A change of the clock has repeated its local time, or skips it in the current period.
+        if time.map(|time| offset.subtract_from(time)) != previous.time {
+            continue;
+        }
         let index = find_group(&mut groups, &previous.group);
-        let time = previous.time.map(|time| time.saturating_add(offset));
         let measures = previous.get_measures();
         let row = groups[index].entry(time).or_insert_with(|| {
             let bucket = time.and_then(|time| spec.get_bucket_window(time));
@@ -161,7 +169,7 @@ fn create_empty_measures(spec: &AggregateSpec) -> Measures {
 fn mark_partial_periods(
     rows: &mut [Row],
     spec: &AggregateSpec,
-    offset: Micros,
+    offset: &PeriodOffset,
     coverage: &Coverage,
     previous: &Summary,
 ) {
@@ -174,12 +182,15 @@ fn mark_partial_periods(
         let bucket = row.time.and_then(|time| spec.get_bucket_window(time));
         let range = bucket.unwrap_or(window).intersect(window);
         let earlier_range = Window {
-            since: range.since.saturating_sub(offset),
-            until: range.until.saturating_sub(offset),
+            since: offset.subtract_from(range.since),
+            until: offset.subtract_from(range.until),
         };
         let measures = (row.previous).get_or_insert_with(|| Box::new(create_empty_measures(spec)));
         measures.is_partial |= previous.status >= Status::Truncated
             || range.until <= range.since
+            || row
+                .time
+                .is_some_and(|time| offset.add_to(offset.subtract_from(time)) != time)
             || gaps.iter().any(|gap| gap.overlaps(earlier_range));
     }
 }

@@ -140,8 +140,11 @@ impl CsvTable {
 
     fn list_line_cells(&self, line: &Line, trace_id: Option<&str>) -> Vec<String> {
         let content = line.content.get_fields();
-        let format_column =
-            |name| format_optional(line.columns.get(name).map(|values| values.join(",")));
+        let format_column = |name: &String| match name.as_str() {
+            // Each logger has its own format.
+            "time" => format_utc(line.key.time).to_string(),
+            _ => format_optional(line.columns.get(name).map(|values| values.join(","))),
+        };
         let mut cells = match self.request.options.fields.columns.as_slice() {
             [] => vec![
                 format_utc(line.key.time).to_string(),

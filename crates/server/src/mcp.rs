@@ -1,5 +1,6 @@
 //! `insitu mcp`: the query commands as read-only tools of the Model Context Protocol, on stdin and stdout.
 
+mod input;
 mod output;
 
 use crate::api::stream_query;
@@ -37,7 +38,9 @@ struct Tools {
 
 /// Returns when stdin ends.
 pub async fn serve_mcp(client: Client) -> io::Result<()> {
-    let service = Tools { client }.serve(rmcp::transport::stdio()).await;
+    let service = Tools { client }
+        .serve((input::read_stdin(), tokio::io::stdout()))
+        .await;
     service.map_err(io::Error::other)?.waiting().await?;
     Ok(())
 }

@@ -60,7 +60,13 @@ fn build_stats_query(
         .map(|limit| limit.0.and_then(|count| u32::try_from(count).ok()));
     aggregate.top = limit.unwrap_or(aggregate.top);
     Ok(Query {
-        extension: aggregate.offset.map(Extension::PreviousPeriod),
+        extension: (aggregate.offset).map(|length| {
+            Extension::PreviousPeriod(crate::PeriodOffset::new(
+                length,
+                aggregate.step,
+                now.time_zone(),
+            ))
+        }),
         request: common.build_request(Operation::Stats { filter, aggregate }, now)?,
     })
 }

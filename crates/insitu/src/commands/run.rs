@@ -58,7 +58,9 @@ impl Args for Overrides {
             match flag.get_action().takes_values() {
                 true => (copy.action(ArgAction::Append).allow_hyphen_values(true))
                     .value_names(flag.get_value_names().unwrap_or_default()),
-                false => copy.action(ArgAction::SetTrue),
+                false => (copy.num_args(0..=1).require_equals(true))
+                    .value_name("BOOL")
+                    .default_missing_value("true"),
             }
         };
         command.args(list_query_flags().into_iter().map(copy_flag))

@@ -75,7 +75,7 @@ fn format_filter(name: &str, operator: &str, value: &str) -> String {
     let names = [quote_unless_plain(name), quote_value(name)];
     // A bound is a number or a duration, which means the same without quotes.
     let exact_value = match operator {
-        "=" => quote_value(value),
+        "=" | "~" => quote_value(value),
         _ => quote_unless_plain(value),
     };
     let quoted = [&names[1], operator, &exact_value].concat();
@@ -116,6 +116,24 @@ impl FieldComparison<'_> {
         overall.min(conditional.max(floor))
     }
 
+    /// `=` ignores letter case, trailing zeros and the other elements of a list. If it would select another value of the
+    /// samples, the filter is a regex.
+    fn format_exact_filter(&self, operator: &str, value: &str) -> String {
+        let text = format_filter(self.name, operator, value);
+        let mut others =
+            (self.values.iter().flat_map(|values| values.keys())).filter(|it| *it != value);
+        let selects_others = operator == "="
+            && parse_filter(&text).is_ok_and(|filter| {
+                others.any(|other| {
+                    filter.evaluate(&mut |it| Some(it.test.matches(other.as_bytes()))) == Some(true)
+                })
+            });
+        match selects_others {
+            true => format_filter(self.name, "~", &format!("^{}$", regex::escape(value))),
+            false => text,
+        }
+    }
+
     fn build_row(&self, operator: &str, value: &str, counts: Pair, score: f64) -> Difference {
         let weight = if is_symptom(self.name) {
             SYMPTOM_WEIGHT
@@ -125,7 +143,7 @@ impl FieldComparison<'_> {
         Difference {
             field: self.name.to_owned(),
             value: [operator.trim_start_matches('='), value].concat(),
-            filter: format_filter(self.name, operator, value),
+            filter: self.format_exact_filter(operator, value),
             share: counts[0] as f64 / self.totals[0] as f64,
             baseline_share: counts[1] as f64 / self.totals[1] as f64,
             score: score * weight,
