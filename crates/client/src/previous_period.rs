@@ -116,9 +116,10 @@ fn join_rows(
     let gaps = summary.coverage.get_uncovered_windows();
     let window = get_covered_window(&summary.coverage);
     for previous in list_rows(previous).filter(|row| row.count > 0) {
-        let time = previous.time.map(|time| offset.add_to(time));
-        // A change of the clock has repeated its local time, or skips it in the current period.
-        if time.map(|time| offset.subtract_from(time)) != previous.time {
+        let time = previous
+            .time
+            .and_then(|time| offset.find_later_bucket(spec, time));
+        if time.is_none() && previous.time.is_some() {
             continue;
         }
         let index = find_group(&mut groups, &previous.group);
@@ -190,7 +191,7 @@ fn mark_partial_periods(
             || range.until <= range.since
             || row
                 .time
-                .is_some_and(|time| offset.add_to(offset.subtract_from(time)) != time)
+                .is_some_and(|time| !offset.has_earlier_bucket(spec, time))
             || gaps.iter().any(|gap| gap.overlaps(earlier_range));
     }
 }

@@ -21,8 +21,23 @@ impl PeriodOffset {
         PeriodOffset { length, zone }
     }
 
-    pub(super) fn add_to(&self, time: Micros) -> Micros {
-        self.move_time(time, self.length)
+    /// The bucket of `spec` that is compared with the one that starts at `earlier`. `None` if that has a local time which
+    /// a change of the clock has repeated, or skips in the later period.
+    pub(super) fn find_later_bucket(
+        &self,
+        spec: &AggregateSpec,
+        earlier: Micros,
+    ) -> Option<Micros> {
+        let time = self.move_time(earlier, self.length);
+        match spec.step > Some(HOUR) {
+            true => spec.get_bucket(time),
+            false => (self.subtract_from(time) == earlier).then_some(time),
+        }
+    }
+
+    /// Whether [`Self::find_later_bucket`] gives `bucket` for some earlier one.
+    pub(super) fn has_earlier_bucket(&self, spec: &AggregateSpec, bucket: Micros) -> bool {
+        self.find_later_bucket(spec, self.subtract_from(bucket)) == Some(bucket)
     }
 
     pub(super) fn subtract_from(&self, time: Micros) -> Micros {
@@ -77,19 +92,15 @@ mod tests {
                 offset.shift_buckets(&mut earlier_spec, window.widen(length, -length));
                 for time in (window.since..window.until).step_by(30 * MINUTE as usize) {
                     let bucket = spec.get_bucket(time).unwrap();
-                    let earlier = offset.subtract_from(bucket);
-                    if offset.add_to(earlier) == bucket {
-                        assert_eq!(
-                            earlier_spec.get_bucket(earlier),
-                            Some(earlier),
-                            "{step} {length}"
-                        );
-                    } else {
-                        assert!(
-                            [bucket, earlier]
-                                .iter()
-                                .any(|it| it.abs_diff(change) <= HOUR as u64)
-                        );
+                    let earlier = earlier_spec
+                        .get_bucket(offset.subtract_from(bucket))
+                        .unwrap();
+                    let is_near_change = |time: &Micros| time.abs_diff(change) <= HOUR as u64;
+                    match offset.has_earlier_bucket(&spec, bucket) {
+                        true => assert_eq!(offset.find_later_bucket(&spec, earlier), Some(bucket)),
+                        false => {
+                            assert!(step <= HOUR && [bucket, earlier].iter().any(is_near_change))
+                        }
                     }
                 }
             }

@@ -6,7 +6,7 @@ use insitu_client::SavedScope;
 use insitu_model::coverage::{DeletedContent, Gap, GapReason, NodeStatus};
 use insitu_model::ndjson::{ResultReader, SavedResult};
 use insitu_model::record::{Line, Record, ResultClocks, Status, Summary, Trace};
-use insitu_model::request::Request;
+use insitu_model::request::{Operation, Request};
 use insitu_query::Micros;
 use insitu_query::time::{MILLISECOND, Window, to_timestamp};
 use insitu_storage::SavedNode;
@@ -52,16 +52,46 @@ pub fn read_results(
     };
     Ok(std::iter::from_fn(move || {
         loop {
-            let result = results.next()?;
+            let mut result = results.next()?;
             let is_replaced = get_revision(&result).is_some_and(|(revision, is_final)| {
                 let is_later = |next| get_revision(next).is_none_or(|next| next.0 > revision);
                 !is_final && results.peek().is_some_and(is_later)
             });
             if !is_replaced {
+                result.iter_mut().for_each(check_record_count);
                 return Some(result.map_err(Into::into));
             }
         }
     }))
+}
+
+/// Truncates the summary of `result` unless that has as many lines and traces as it has returned. More are of an earlier result
+/// without its end.
+fn check_record_count(result: &mut SavedResult) {
+    let (Some(request), Some((Record::Summary(summary), records))) =
+        (&result.request, result.records.split_last_mut())
+    else {
+        return;
+    };
+    let expected_count = match request.operation {
+        Operation::Context { .. } => return,
+        _ if request.options.analysis.is_some() => 0,
+        Operation::Search { .. } | Operation::Traces { .. } | Operation::Trace { .. } => {
+            summary.returned
+        }
+        _ => 0,
+    };
+    let is_result = |record: &&Record| match record {
+        Record::Line(line) => !line.is_context,
+        record => record.as_trace().is_some(),
+    };
+    let count = records.iter().filter(is_result).count() as u64;
+    if count != expected_count {
+        summary.count.exact = false;
+        summary.truncate(format!(
+            "the file has {count} lines or traces before a summary of {expected_count}, so a part of a result is missing"
+        ));
+    }
 }
 
 /// The largest difference between the shifts of two events of `trace`, for a result without its clocks.

@@ -269,7 +269,10 @@ fn random_queries_on_a_saved_result_equal_those_on_the_cluster() {
                 );
             };
             check_records(&from);
-            if !query.operation.is_aggregate() && !text.contains("region") {
+            let has_rows = expected
+                .iter()
+                .any(|(record, _)| record.contains(r#""type":"row""#));
+            if !has_rows && !query.operation.is_aggregate() && !text.contains("region") {
                 let arguments = query.to_arguments();
                 let arguments = Vec::from_iter(arguments.iter().map(String::as_str));
                 let (own, _) = save_result(&cluster.client, &arguments, &files.path().join("own"));

@@ -5,8 +5,8 @@ use super::events::JsonLine;
 use super::reports::JsonRow;
 use super::shared_events::restore_shared_text;
 use super::summary::JsonSummary;
-use crate::record::{Record, Summary};
-use crate::request::{Operation, Request};
+use crate::record::Record;
+use crate::request::Request;
 use crate::shares::split_into_shares;
 use std::collections::VecDeque;
 use std::io::{self, BufRead, Read};
@@ -82,30 +82,6 @@ fn parse_entry(line: &[u8]) -> Entry {
     })
 }
 
-/// Truncates `summary` unless `records` have as many lines and traces as it has returned. More are of an earlier result
-/// without its end.
-fn check_record_count(records: &[Record], request: &Request, summary: &mut Summary) {
-    let expected_count = match request.operation {
-        Operation::Context { .. } => return,
-        _ if request.options.analysis.is_some() => 0,
-        Operation::Search { .. } | Operation::Traces { .. } | Operation::Trace { .. } => {
-            summary.returned
-        }
-        _ => 0,
-    };
-    let is_result = |record: &&Record| match record {
-        Record::Line(line) => !line.is_context,
-        record => record.as_trace().is_some(),
-    };
-    let count = records.iter().filter(is_result).count() as u64;
-    if count != expected_count {
-        summary.count.exact = false;
-        summary.truncate(format!(
-            "the file has {count} lines or traces before a summary of {expected_count}, so a part of a result is missing"
-        ));
-    }
-}
-
 impl<R: BufRead> ResultReader<R> {
     pub fn new(input: R) -> ResultReader<R> {
         ResultReader {
@@ -167,9 +143,6 @@ impl<R: BufRead> ResultReader<R> {
             }
         }
         restore_shared_text(&mut records);
-        if let Some((request, summary)) = request.as_ref().zip(summary.as_mut()) {
-            check_record_count(&records, request, summary);
-        }
         let request = request.or_else(|| rows.first().map(JsonRow::infer_request));
         if let Some(request) = &request {
             records.extend((rows.into_iter()).map(|row| Record::Row(row.into_row(request))));

@@ -202,3 +202,16 @@ fn line_ids_sort_like_their_keys_and_parse_back() {
     assert!(keys.is_sorted() && ids.is_sorted());
     assert_eq!(ids.map(|id| parse_line_id(&id).unwrap()), keys);
 }
+
+/// A saved result must open in every later release.
+#[test]
+fn saved_resolutions_keep_their_meaning() {
+    for (text, expected_bounds) in [
+        (r#""Millisecond""#, (0, 1_000)),
+        (r#"{"Undated":0}"#, (0, 11_000_000)),
+    ] {
+        let resolution: insitu_query::Resolution = serde_json::from_str(text).unwrap();
+        let bounds = (resolution.get_max_lead(), resolution.get_max_delay());
+        assert_eq!(bounds, expected_bounds, "{text}");
+    }
+}
