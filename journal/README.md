@@ -82,6 +82,7 @@ The history behind the code: each problem, the options with their numbers, and w
 - [Recognising logs without configuration](design/log-recognition.md)
 - [Loki's query API](design/loki-api.md)
 - [One implementation of a Loki label](design/loki-labels.md)
+- [What a saved result keeps](design/saved-evidence.md)
 - [Mass failure](design/mass-failure.md)
 - [Mass joins: retries kept the registrars from voting](design/mass-joins.md)
 - [Membership](design/membership.md)

@@ -219,7 +219,11 @@ fn list_records(
     let mut records = Vec::from_iter(records.map(Result::unwrap));
     let summary = records.pop().expect(&output.stderr);
     let describe_record = |record: &Value| match record["type"] == "trace" {
-        true => (record["trace_id"].to_string(), record["match"] == "certain"),
+        // An `ambiguous` gap casts doubt on a whole log, of which the file has each rotation apart.
+        true => (
+            record["trace_id"].to_string(),
+            record["match"] == "certain" || summary["status"] != "complete",
+        ),
         false => (record.to_string(), true),
     };
     (
@@ -253,12 +257,21 @@ fn random_queries_on_a_saved_result_equal_those_on_the_cluster() {
             let is_pattern = matches!(query.operation, Operation::Traces { .. });
             let text = query.operation.get_text();
             // The file may lack the event that refutes such a match.
-            let is_refutable =
-                is_pattern && ["not {", "duration"].iter().any(|it| text.contains(it));
+            let is_refutable = is_pattern
+                && ["not {", "not (", "duration"]
+                    .iter()
+                    .any(|it| text.contains(it));
             if is_refutable || matches!(query.operation, Operation::Fields { .. }) {
                 continue;
             }
             let (expected, expected_status) = list_records(&cluster.client, &query, &[]);
+            // Which of a doubtful trace's events gives its group depends on that too.
+            let has_rows = expected
+                .iter()
+                .any(|(record, _)| record.contains(r#""type":"row""#));
+            if is_pattern && has_rows && expected_status != "complete" {
+                continue;
+            }
             let check_records = |flag: &str| {
                 let (records, status) = list_records(&offline, &query, &[flag]);
                 let differences = Vec::from_iter(records.symmetric_difference(&expected));
@@ -269,9 +282,6 @@ fn random_queries_on_a_saved_result_equal_those_on_the_cluster() {
                 );
             };
             check_records(&from);
-            let has_rows = expected
-                .iter()
-                .any(|(record, _)| record.contains(r#""type":"row""#));
             if !has_rows && !query.operation.is_aggregate() && !text.contains("region") {
                 let arguments = query.to_arguments();
                 let arguments = Vec::from_iter(arguments.iter().map(String::as_str));

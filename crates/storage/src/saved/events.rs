@@ -87,7 +87,12 @@ fn restore_event<T>(
     let saved = line.content.get_fields();
     let mut added_fields = Vec::from_iter((!rest.is_empty()).then(|| create_field(b"", rest)));
     for (name, values) in &line.columns {
-        if parsed.fields().all(|field| field.name != name.as_bytes()) {
+        let mut own_fields = parsed.fields().filter(|it| it.name == name.as_bytes());
+        // A node's label outranks a pair in the message.
+        let is_other_mention = |field: Field<'_>| {
+            field.is_mention && values.iter().all(|value| value.as_bytes() != field.value)
+        };
+        if own_fields.all(is_other_mention) {
             let fields = values
                 .iter()
                 .map(|value| create_field(name.as_bytes(), value.as_bytes()));
@@ -97,7 +102,11 @@ fn restore_event<T>(
             }));
         }
     }
-    let all_fields = (!added_fields.is_empty()).then(|| [parsed.fields, &added_fields].concat());
+    // An aggregate takes the first field of a name, and a sparse array refers to the indexes of its fields.
+    let all_fields = (!added_fields.is_empty()).then(|| match parsed.sparse_arrays {
+        [] => [&added_fields, parsed.fields].concat(),
+        _ => [parsed.fields, &added_fields].concat(),
+    });
     let message = (!rest.is_empty()).then(|| [parsed.message, rest].join(&b'\n'));
     let details = line.parse.details.as_deref();
     let more_trace_ids = details.iter().flat_map(|it| &it.more_trace_ids);

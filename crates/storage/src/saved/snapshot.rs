@@ -22,7 +22,7 @@ use insitu_model::store::{
 use insitu_model::timeline::{find_logged_duration, get_event_resolution};
 use insitu_query::Micros;
 use insitu_query::filter::{Filter, Target};
-use insitu_query::ids::{Id, LoggedId, Rank};
+use insitu_query::ids::{Id, LoggedId, Rank, RankMask};
 use insitu_query::pattern::StepMask;
 use insitu_query::time::{Window, get_current_time};
 use parking_lot::Mutex;
@@ -376,6 +376,9 @@ impl LinkSnapshot for SavedSnapshot {
                 let ids = self.list_ids(parsed);
                 for logged in ids.iter().filter(|logged| logged.is_primary) {
                     presence.primary_ranks |= 1 << logged.id.rank;
+                    // Only the link round removes an ID that has no parent and names no trace.
+                    let needs_parent = !self.get_fields().ids.is_root(logged.id.rank);
+                    presence.child_ranks |= RankMask::from(needs_parent) << logged.id.rank;
                 }
                 for pair in self.list_pairs(&ids, parsed.time) {
                     presence.child_ranks |= 1 << pair.child.rank;
