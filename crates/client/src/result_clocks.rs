@@ -13,7 +13,7 @@ pub(crate) struct ClockCollector {
 impl ClockCollector {
     pub fn take_clocks(&mut self, record: &mut Record) {
         if let Record::Trace(trace) = record
-            && let Some(clocks) = trace.clocks.take()
+            && let Some(clocks) = trace.clocks.0.take()
             && (self.last.as_ref()).is_none_or(|last| !Arc::ptr_eq(last, &clocks))
         {
             self.merged.get_or_insert_default().merge(&clocks);

@@ -123,7 +123,7 @@ mod tests {
                 ..LineIds::default()
             };
             let mut record = Record::Trace(Trace {
-                clocks: None,
+                clocks: Default::default(),
                 trace_id: index.to_string(),
                 events: vec![Line {
                     ids: Some(Box::new(ids)),

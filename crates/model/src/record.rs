@@ -4,7 +4,7 @@ mod clocks;
 mod content;
 mod parse_result;
 
-pub use clocks::{ClockPeriod, ResultClocks};
+pub use clocks::{ClockPeriod, PageClocks, ResultClocks};
 pub use content::{ContentFields, LineContent, SpanBytes, trim_span_id};
 pub use parse_result::{OwnedAlternative, OwnedReading, ParseDetails, ParseResult};
 
@@ -22,7 +22,6 @@ use insitu_query::pattern::StepMask;
 use insitu_query::{Level, Micros, Resolution};
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
-use std::sync::Arc;
 
 /// A result is a sequence of revisions. Each is a stream of records that ends with a `Summary`, and replaces the
 /// revision before it. Without [`crate::request::Options::revisions`] there is only the final one.
@@ -205,7 +204,7 @@ pub struct Trace {
     pub events: Vec<Line>,
     /// Those of its page. The client moves them to the summary.
     #[serde(skip)]
-    pub clocks: Option<Arc<ResultClocks>>,
+    pub clocks: PageClocks,
 }
 
 impl Trace {

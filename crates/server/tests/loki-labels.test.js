@@ -52,7 +52,11 @@ const createPairs = (random) =>
 // A line has its `text`, and the `pairs` that its parser extracts.
 
 function createJsonLine(random, time) {
-  const [members, pairs] = [[`"time":"${time}"`], [["time", time]]];
+  // A stack trace continues only an error.
+  const [members, pairs] = [
+    [`"time":"${time}"`, '"level":"error"'],
+    Object.entries({ time, level: "error" }),
+  ];
   for (const [key, value] of createPairs(random)) {
     const isNumber = /^-?[1-9][\d.e]*\d$/.test(value) && random.next(2);
     const text = isNumber ? value : JSON.stringify(value).replace("ß", "\\u00df").replace("<", "\\u003c");

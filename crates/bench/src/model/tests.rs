@@ -414,7 +414,7 @@ fn revision_over_the_budget_must_count_the_range_that_it_lists() {
     };
     let get_verdict = |count| {
         let mut summary = record::Summary {
-            clocks: None,
+            clocks: Default::default(),
             revision: 1,
             is_final: true,
             status: record::Status::Truncated,

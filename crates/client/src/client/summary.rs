@@ -280,7 +280,7 @@ mod tests {
             returned_matches: None,
         };
         let summary = Summary {
-            clocks: None,
+            clocks: Default::default(),
             revision: 1,
             is_final: true,
             status,

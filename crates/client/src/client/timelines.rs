@@ -7,7 +7,9 @@ use insitu_join::{
     Match, TraceEvent, UNPAIRED_REASON, Winner, find_match_with_spans, measure_duration,
 };
 use insitu_model::facts::encode_stated_duration;
-use insitu_model::record::{Certainty, ClockPeriod, ContentFields, Line, ResultClocks, Trace};
+use insitu_model::record::{
+    Certainty, ClockPeriod, ContentFields, Line, PageClocks, ResultClocks, Trace,
+};
 use insitu_model::request::{Operation, Request};
 use insitu_model::shares::split_into_shares;
 use insitu_model::timeline::{NodeClock, list_trace_spans, stitch_timeline};
@@ -34,7 +36,7 @@ struct TimelineBuilder {
     max_events: usize,
     /// Of the nodes that have lines.
     node_indexes: HashMap<CompactString, NodeIndex>,
-    clocks: Option<Arc<ResultClocks>>,
+    clocks: PageClocks,
 }
 
 /// The records of `page`, one of the result of `request`, in the result's order and with their fingerprints.
@@ -62,7 +64,7 @@ pub(super) async fn build_traces(
         offsets: lines.node_indexes.iter().filter_map(list_periods).collect(),
     });
     let builder = TimelineBuilder {
-        clocks: clocks.map(Arc::new),
+        clocks: PageClocks(clocks.map(Arc::new)),
         page,
         statement,
         trace_id,

@@ -289,7 +289,7 @@ fn count_working_nodes(context: &Context<'_>, calls: &Calls) -> WorkingNodes {
 pub(crate) fn build_refusal(resources: &Resources, request: &Request, refusal: Refusal) -> Record {
     let inventory = resources.verifier.get_inventory();
     Record::Summary(Box::new(Summary {
-        clocks: None,
+        clocks: Default::default(),
         revision: 1,
         is_final: true,
         status: Status::Refused,

@@ -471,7 +471,7 @@ impl From<JsonTrace> for Trace {
             is_whole: trace.whole.unwrap_or(true),
             spans,
             events,
-            clocks: None,
+            clocks: Default::default(),
         }
     }
 }

@@ -4,6 +4,7 @@ use insitu_query::Micros;
 use insitu_query::time::Window;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 /// Every JSON tool keeps the integers below 2^53 as they are.
 const JSON_WINDOW: Window = Window {
@@ -27,6 +28,16 @@ pub struct ClockPeriod {
     pub low: Micros,
     pub high: Micros,
     pub window: Window,
+}
+
+/// The clocks that the traces of one page share. Equal traces can be on different pages, so any two are equal.
+#[derive(Clone, Debug, Default)]
+pub struct PageClocks(pub Option<Arc<ResultClocks>>);
+
+impl PartialEq for PageClocks {
+    fn eq(&self, _: &PageClocks) -> bool {
+        true
+    }
 }
 
 impl ClockPeriod {

@@ -29,7 +29,7 @@ fn build_result(window: Window) -> (Request, Vec<Record>) {
         &|_, _| NodeClock::default(),
     );
     let trace = Trace {
-        clocks: None,
+        clocks: Default::default(),
         is_whole: false,
         trace_id: "5e41".into(),
         certainty: Certainty::Possible,
@@ -62,7 +62,7 @@ fn build_result(window: Window) -> (Request, Vec<Record>) {
         gaps: vec![gap],
     };
     let summary = Summary {
-        clocks: None,
+        clocks: Default::default(),
         revision: 1,
         is_final: true,
         status: Status::Partial,

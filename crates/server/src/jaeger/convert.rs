@@ -154,7 +154,7 @@ mod tests {
     #[test]
     fn the_root_span_names_the_access_groups_of_a_limited_user() {
         let summary = Summary {
-            clocks: None,
+            clocks: Default::default(),
             revision: 1,
             is_final: true,
             status: Status::Complete,
@@ -190,7 +190,7 @@ mod tests {
             correction: None,
         };
         let trace = Trace {
-            clocks: None,
+            clocks: Default::default(),
             trace_id: "1".repeat(32),
             certainty: Certainty::Certain,
             reason: None,

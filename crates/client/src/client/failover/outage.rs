@@ -121,7 +121,7 @@ impl Failover {
             last_seen: None,
         };
         let refusal = Summary {
-            clocks: None,
+            clocks: Default::default(),
             revision: 1,
             is_final: true,
             status: Status::Refused,
