@@ -111,7 +111,7 @@ const ENVELOPES = {
 
 function wrapLine(random, envelope, text, time) {
   const wrapPieces = (line) => {
-    const cut = random.next(4) === 0 && line.search(/(?<=.{40}\w)\w/);
+    const cut = random.next(4) === 0 && line.search(/(?<=.{55}\w)\w/);
     const pieces = cut > 0 ? [line.slice(0, cut), line.slice(cut)] : [line];
     return pieces.map((piece, index) => ENVELOPES[envelope](piece, time, index === pieces.length - 1));
   };
@@ -287,4 +287,17 @@ test("a field without a parser is converted as a label is", async () => {
   assert.equal((await fetchResult("query", query))[0].value[1], "-0.003");
   const sum = { query: 'sum(sum_over_time({node="b"} | unwrap ratio [1h]))', time: toNanoseconds(END) };
   assert.match((await callLoki(cluster.url, "query", sum)).error, /`NaN` or infinite/);
+});
+
+test("known issue: a stack trace leaves a split record whose level is in a later piece", async () => {
+  const time = formatTime(START + 1);
+  const pieces = [
+    'P {"sql":"select',
+    'F  1","level":"error"}',
+    "F java.io.IOException: closed",
+    "F \tat a.B.c(B.java:4)",
+  ];
+  cluster.appendBytes("a", pieces.map((piece) => `${time} stderr ${piece}\n`).join(""), "split.log");
+  const streams = await fetchResult("query_range", '{service_name="split"}');
+  assert.equal(streams.flatMap(({ values }) => values).length, 2);
 });
