@@ -15,6 +15,9 @@ matches that were `certain` in the wrong order, traces that fell apart, and `com
 | Results of several coordinators | Their offsets refer to different clocks, so only a bound of their spread remains | Converting them through a common node, which two results need not have |
 | Time outside the saved windows | A gap, which the leaf adds for the request's window | In the store: it sees windows with their lookback and margin, so every pattern would be `partial` |
 
+Other readings of a time or of an event's boundary are not saved. A first version saved them, and lines then differed between the index and a scan, since only a scan finds all such marks.
+The saving query has a gap for each of them, which carries over.
+
 A `Resolution` is saved in its serde form, with its bits, so those are now a stored format.
 
 ## What the generated test found

@@ -4,7 +4,7 @@ mod clocks;
 mod content;
 mod parse_result;
 
-pub use clocks::{ClockPeriod, PageClocks, ResultClocks};
+pub use clocks::{ClockPeriod, PageClocks, ResultClocks, SavedClock};
 pub use content::{ContentFields, LineContent, SpanBytes, trim_span_id};
 pub use parse_result::{OwnedAlternative, OwnedReading, ParseDetails, ParseResult};
 

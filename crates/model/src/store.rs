@@ -60,8 +60,8 @@ pub trait LogStore: Send + Sync {
     }
 
     /// For the store of a saved result: the offsets of its node's clock when that was saved.
-    fn list_saved_clock_periods(&self) -> &[crate::record::ClockPeriod] {
-        &[]
+    fn get_saved_clock(&self) -> Option<&crate::record::SavedClock> {
+        None
     }
 
     /// For the store of a saved result: a gap for each part of `window` that no saved query has searched.

@@ -4,7 +4,7 @@ mod events;
 mod snapshot;
 
 use insitu_model::coverage::{DeletedContent, Gap};
-use insitu_model::record::{ClockPeriod, Line};
+use insitu_model::record::{Line, SavedClock};
 use insitu_model::store::{LogStore, Snapshot, StoreStatus, Work};
 use insitu_query::filter::SourceFields;
 use insitu_query::time::Window;
@@ -21,7 +21,7 @@ pub struct SavedNode {
     pub deleted: Vec<DeletedContent>,
     /// See [`LogStore::list_unsaved_gaps`].
     pub unsaved_gaps: Vec<Gap>,
-    pub clock_periods: Vec<ClockPeriod>,
+    pub clock: Option<SavedClock>,
 }
 
 #[derive(Clone)]
@@ -34,8 +34,8 @@ struct SavedLogs {
     sources: Vec<SourceFields>,
     status: StoreStatus,
     fingerprint_seed: u64,
-    /// See `SavedSnapshot::list_undecided_lines`.
-    undecided_lines: OnceLock<Vec<[Line; 2]>>,
+    /// The first query finds them.
+    undecided_lines: OnceLock<Vec<Line>>,
 }
 
 impl SavedStore {
@@ -87,8 +87,8 @@ impl LogStore for SavedStore {
         Arc::new(self.clone())
     }
 
-    fn list_saved_clock_periods(&self) -> &[ClockPeriod] {
-        &self.0.node.clock_periods
+    fn get_saved_clock(&self) -> Option<&SavedClock> {
+        self.0.node.clock.as_ref()
     }
 
     fn list_unsaved_gaps(&self, window: Window) -> Vec<Gap> {

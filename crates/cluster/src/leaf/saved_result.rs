@@ -18,8 +18,7 @@ impl Leaf {
         ) {
             store.gaps.extend(logs.list_unsaved_gaps(request.window));
         }
-        let periods = logs.list_saved_clock_periods();
-        if !periods.is_empty()
+        if let Some(clock) = logs.get_saved_clock()
             && request.options.clock_skew.is_none()
             && matches!(
                 request.operation,
@@ -27,8 +26,13 @@ impl Leaf {
             )
         {
             let convert = |&ClockPeriod { low, high, window }| OffsetPeriod { low, high, window };
-            let periods = periods.iter().map(convert).collect();
-            report.clock_offset = Some(ClockOffset { periods });
+            let lists = [&clock.periods, &clock.runs, &clock.slews];
+            let [periods, runs, slews] = lists.map(|list| list.iter().map(convert).collect());
+            report.clock_offset = Some(ClockOffset {
+                periods,
+                runs,
+                slews,
+            });
         }
     }
 }

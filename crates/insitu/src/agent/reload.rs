@@ -159,8 +159,8 @@ impl LogStore for ReloadableStore {
         self.get_store().list_services()
     }
 
-    fn list_saved_clock_periods(&self) -> &[insitu_model::record::ClockPeriod] {
-        &[]
+    fn get_saved_clock(&self) -> Option<&insitu_model::record::SavedClock> {
+        None
     }
 
     fn list_unsaved_gaps(

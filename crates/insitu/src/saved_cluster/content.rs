@@ -163,7 +163,7 @@ impl SavedContent {
                 content.scope.unsearched_nodes.remove(name);
             }
             node.gaps.push(start.clone());
-            node.clock_periods = content.clocks.offsets.remove(name).unwrap_or_default();
+            node.clock = content.clocks.offsets.remove(name);
             if !content.scope.unsearched_nodes.contains_key(name) {
                 node.unsaved_gaps.clone_from(&unsaved_gaps);
             }

@@ -18,8 +18,18 @@ pub struct ResultClocks {
     pub skew: Micros,
     /// The coordinator, whose clock the offsets refer to.
     pub reference: String,
-    /// By the name of a node with events in the result: disjoint periods in ascending order.
-    pub offsets: BTreeMap<String, Vec<ClockPeriod>>,
+    /// By the name of a node with events in the result.
+    pub offsets: BTreeMap<String, SavedClock>,
+}
+
+/// The fields of the join's `ClockOffset`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SavedClock {
+    pub periods: Vec<ClockPeriod>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub runs: Vec<ClockPeriod>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub slews: Vec<ClockPeriod>,
 }
 
 /// A node's clock minus the reference clock was within `low..=high` throughout `window`.
@@ -58,9 +68,19 @@ impl ResultClocks {
             self.skew = (self.skew.max(self.measure_spread())).max(other.measure_spread());
             return self.offsets.clear();
         }
-        for (node, other_periods) in &other.offsets {
-            let periods = self.offsets.entry(node.clone()).or_default();
-            periods.extend(other_periods);
+        for (node, other) in &other.offsets {
+            let SavedClock {
+                periods,
+                runs,
+                slews,
+            } = self.offsets.entry(node.clone()).or_default();
+            // A node's record of its own clock only grows.
+            for (own, other) in [(runs, &other.runs), (slews, &other.slews)] {
+                if own.len() < other.len() {
+                    own.clone_from(other);
+                }
+            }
+            periods.extend(&other.periods);
             periods.sort_by_key(|period| period.window.since);
             periods.dedup_by(|next, kept| {
                 let is_overlapping = kept.window.overlaps(next.window);
@@ -75,7 +95,7 @@ impl ResultClocks {
 
     /// The largest difference between two of the measured clocks and the reference clock.
     fn measure_spread(&self) -> Micros {
-        let periods = self.offsets.values().flatten();
+        let periods = self.offsets.values().flat_map(|clock| &clock.periods);
         let (low, high) = periods.fold((0, 0), |(low, high), period| {
             (period.low.min(low), period.high.max(high))
         });
@@ -94,7 +114,14 @@ mod tests {
             ResultClocks {
                 skew: 500,
                 reference: reference.into(),
-                offsets: [("b".into(), vec![period])].into(),
+                offsets: [(
+                    "b".into(),
+                    SavedClock {
+                        periods: vec![period],
+                        ..SavedClock::default()
+                    },
+                )]
+                .into(),
             }
         };
         let mut clocks = create("a", -5000, 10);
@@ -104,7 +131,7 @@ mod tests {
             until: 20,
         };
         assert_eq!(
-            clocks.offsets["b"],
+            clocks.offsets["b"].periods,
             [ClockPeriod::new(-5000, -4997, window)]
         );
         clocks.merge(&create("c", 0, 5));

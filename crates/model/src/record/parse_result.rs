@@ -2,7 +2,7 @@
 
 use compact_str::CompactString;
 use insitu_formats::{Alternative, Event, Reading};
-use insitu_query::{Level, Micros};
+use insitu_query::Level;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::{Mutex, PoisonError};
@@ -32,7 +32,7 @@ pub struct OwnedAlternative {
     pub setting: Option<CompactString>,
 }
 
-/// See [`Reading`].
+/// A [`Reading`] that a parse of the event's frame alone finds. Each other one has given the saved result a gap.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum OwnedReading {
@@ -40,10 +40,8 @@ pub enum OwnedReading {
         trace_id: Option<CompactString>,
         request_id: Option<CompactString>,
     },
-    Time(Micros),
     Level(Option<Level>),
     Service(Option<CompactString>),
-    Continuation,
 }
 
 /// An [`Alternative`] names its setting by a static string. There are only a few.
@@ -59,14 +57,16 @@ impl ParseResult {
     #[inline]
     pub fn from_event(event: &Event<'_>) -> ParseResult {
         let request_id = event.request_id.filter(|_| event.has_trace_id);
+        let alternatives =
+            Vec::from_iter(event.alternatives.iter().filter_map(OwnedAlternative::new));
         let has_details =
-            request_id.is_some() || !event.more_trace_ids.is_empty() || event.is_undecided();
+            request_id.is_some() || !event.more_trace_ids.is_empty() || !alternatives.is_empty();
         let create_details = || ParseDetails {
             request_id: request_id.map(CompactString::from_utf8_lossy),
             more_trace_ids: Vec::from_iter(
                 (event.more_trace_ids.iter()).map(|id| CompactString::from_utf8_lossy(id)),
             ),
-            alternatives: event.alternatives.iter().map(Into::into).collect(),
+            alternatives,
         };
         ParseResult {
             is_known: true,
@@ -76,8 +76,8 @@ impl ParseResult {
     }
 }
 
-impl From<&Alternative<'_>> for OwnedAlternative {
-    fn from(&Alternative { reading, setting }: &Alternative<'_>) -> OwnedAlternative {
+impl OwnedAlternative {
+    fn new(&Alternative { reading, setting }: &Alternative<'_>) -> Option<OwnedAlternative> {
         let copy_text = |text: Option<&[u8]>| text.map(CompactString::from_utf8_lossy);
         let reading = match reading {
             Reading::Ids {
@@ -87,13 +87,12 @@ impl From<&Alternative<'_>> for OwnedAlternative {
                 trace_id: copy_text(trace_id),
                 request_id: copy_text(request_id),
             },
-            Reading::Time(time) => OwnedReading::Time(time),
             Reading::Level(level) => OwnedReading::Level(level),
             Reading::Service(service) => OwnedReading::Service(copy_text(service)),
-            Reading::Continuation => OwnedReading::Continuation,
+            Reading::Time(_) | Reading::Continuation => return None,
         };
         let setting = setting.map(Into::into);
-        OwnedAlternative { reading, setting }
+        Some(OwnedAlternative { reading, setting })
     }
 }
 
@@ -108,10 +107,8 @@ impl<'a> From<&'a OwnedAlternative> for Alternative<'a> {
                 trace_id: get_bytes(trace_id),
                 request_id: get_bytes(request_id),
             },
-            OwnedReading::Time(time) => Reading::Time(*time),
             OwnedReading::Level(level) => Reading::Level(*level),
             OwnedReading::Service(service) => Reading::Service(get_bytes(service)),
-            OwnedReading::Continuation => Reading::Continuation,
         };
         let setting = setting.as_deref().map(intern_setting);
         Alternative { reading, setting }

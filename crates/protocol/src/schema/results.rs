@@ -73,10 +73,8 @@ tag_enum!(OwnedReading {
         1: trace_id,
         2: request_id
     },
-    2: Time(time),
-    3: Level(level),
-    4: Service(service),
-    5: Continuation
+    2: Level(level),
+    3: Service(service)
 });
 tag_struct!(LineIds {
     1: trace,

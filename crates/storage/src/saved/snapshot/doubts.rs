@@ -6,41 +6,22 @@ use crate::query::report::findings::Findings;
 use crate::query::report::undecided::{COMMA_DETAIL, REPEATED_KEY_DETAIL, has_ambiguous_summand};
 use crate::query::report::unknown_units::list_unit_dependences;
 use crate::query::select::selection::Selection;
-use crate::saved::events::LineParser;
-use insitu_formats::Reading;
 use insitu_model::record::Line;
 use insitu_query::filter::Test;
 use insitu_query::time::Window;
 use std::ops::ControlFlow::Continue;
 
 impl SavedSnapshot {
-    /// Each undecided line, with the line that it may continue or else itself.
-    fn list_undecided_lines(&self) -> &[[Line; 2]] {
+    fn list_undecided_lines(&self) -> &[Line] {
         self.logs.undecided_lines.get_or_init(|| {
-            let (mut parser, mut pairs) = (LineParser::new(), Vec::new());
-            let mut host: Option<&Line> = None;
-            for line in &self.logs.node.lines {
-                self.work.report_progress();
-                let may_be_undecided = !line.parse.is_known || line.parse.details.is_some();
-                let find_marks = || {
-                    parser.visit_event(line, |event| {
-                        let mut readings = event.alternatives.iter().map(|it| it.reading);
-                        (
-                            event.is_undecided(),
-                            readings.any(|it| it == Reading::Continuation),
-                        )
-                    })
-                };
-                let (is_undecided, may_continue) = may_be_undecided
-                    .then(find_marks)
-                    .flatten()
-                    .unwrap_or_default();
-                if !may_continue || host.is_none_or(|host| host.stream != line.stream) {
-                    host = Some(line);
-                }
-                pairs.extend(is_undecided.then(|| [line.clone(), host.unwrap_or(line).clone()]));
-            }
-            pairs
+            let mut undecided_lines = Vec::new();
+            let lines = (self.logs.node.lines.iter())
+                .filter(|line| !line.parse.is_known || line.parse.details.is_some());
+            self.visit_lines(lines, |line, parsed| {
+                undecided_lines.extend(parsed.event.is_undecided().then(|| line.clone()));
+                Continue(())
+            });
+            undecided_lines
         })
     }
 
@@ -48,23 +29,15 @@ impl SavedSnapshot {
         &self,
         mut visit: impl FnMut(&UndecidedEvent<'_>, &mut Findings),
     ) {
-        let mut parsers = None;
-        for [line, host] in self.list_undecided_lines() {
-            self.work.report_progress();
-            let [parser, host_parser] =
-                parsers.get_or_insert_with(|| [(); 2].map(|()| LineParser::new()));
-            parser.visit_event(line, |event| {
-                host_parser.visit_event(host, |host| {
-                    let undecided = UndecidedEvent {
-                        event,
-                        host,
-                        source: &self.logs.sources[line.stream as usize],
-                        fingerprint_seed: self.logs.fingerprint_seed,
-                    };
-                    visit(&undecided, &mut self.findings.lock());
-                })
-            });
-        }
+        self.visit_lines(self.list_undecided_lines().iter(), |_, parsed| {
+            let undecided = UndecidedEvent {
+                event: parsed.event,
+                source: parsed.source,
+                fingerprint_seed: self.logs.fingerprint_seed,
+            };
+            visit(&undecided, &mut self.findings.lock());
+            Continue(())
+        });
     }
 
     /// Adds a gap for each event whose reading, or that of one of its values, can change the answer to `selection`.

@@ -5,15 +5,13 @@ use super::lookups::{EventQuestion, Lookup};
 use super::selections::{StepQuestion, is_candidate_step};
 use crate::query::report::findings::Findings;
 use crate::query::select::selection::Selection;
-use insitu_formats::{Aspects, Event, Reading};
+use insitu_formats::{Aspects, Event};
 use insitu_query::filter::SourceFields;
 use insitu_query::ids::{Id, IdFields};
 use insitu_query::time::Window;
 
 pub struct UndecidedEvent<'a> {
     pub event: &'a Event<'a>,
-    /// The event that it may continue. If the result lacks that, the event itself.
-    pub host: &'a Event<'a>,
     pub source: &'a SourceFields,
     pub fingerprint_seed: u64,
 }
@@ -51,19 +49,8 @@ impl UndecidedEvent<'_> {
             (event.alternatives.iter()).filter(|it| it.reading.get_aspect() & aspects != 0)
         {
             let other = event.apply_reading(alternative.reading);
-            let (is_different, other_time) = match alternative.reading {
-                Reading::Continuation => {
-                    let host = question.describe_host(self.host, source);
-                    let depends = question.depends_on_boundary(Some(&host), event, source);
-                    (depends, self.host.time)
-                }
-                _ => (
-                    question.has_different_answers([event, &other], source),
-                    other.time,
-                ),
-            };
-            if is_different {
-                let window = Window::at(event.time).unite(Window::at(other_time));
+            if question.has_different_answers([event, &other], source) {
+                let window = Window::at(event.time);
                 findings.add_reading_gap(question, source.path.clone(), alternative, window);
             }
         }
