@@ -179,6 +179,8 @@ mod tests {
                 fs::remove_dir_all(root.join("index")).unwrap();
             }
             log.write_all_at(b"second\n", 6).unwrap();
+            // A listing within 500 ms of a write dates it earlier.
+            std::thread::sleep(std::time::Duration::from_millis(600));
             run_earlier_release(root);
             let file = list_file(root, true);
             assert!(!file.access.get_required_groups().is_empty());
