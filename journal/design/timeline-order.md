@@ -32,3 +32,6 @@ by depth.
 
 `end_to_end timelines::` takes 1,000 failed requests of the demo's fleet with no clock measurement at all. In those,
 no child starts before its parent, and the first error is the true origin in 1,000 of 1,000.
+
+**Inferred parents first (bug 1627), tried and undone.** The output was merged by the tree that `spans` shows, while the first error kept the order by logged parents, since a guess is no evidence.
+The script passed, but eight property tests failed: the marks no longer agreed with the recoveries that the shown order implies. Using the nested order for both was not tried.

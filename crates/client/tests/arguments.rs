@@ -4,7 +4,7 @@ use insitu_client::arguments::*;
 use insitu_client::{Extension, Query};
 use insitu_model::aggregate::GroupBy;
 use insitu_model::request::Operation;
-use insitu_query::time::{HOUR, MINUTE, Window};
+use insitu_query::time::{HOUR, MINUTE, SECOND, Window};
 
 /// 2027-01-08T10:15:00Z.
 const NOW: i64 = 1_799_403_300_000_000;
@@ -115,13 +115,14 @@ fn default_lookback_covers_the_pattern() {
         ("query={a} times 2 within 2s", MINUTE),
         (
             "query=({a} times 2 within 2m) then {b} within 10m",
-            10 * MINUTE,
+            610 * SECOND,
         ),
         (
             "query=({a} times 2 within 2m) then ({b} times 2 within 3m)",
-            5 * MINUTE,
+            310 * SECOND,
         ),
-        ("query={a} or ({a} then {b} within 1h)", HOUR),
+        ("query={a} or ({a} then {b} within 1h)", HOUR + 10 * SECOND),
+        ("query={a} then {b} within 2m&clock-skew=1m", 182 * SECOND),
         ("query={a} then {b} within 1h&lookback=2m", 2 * MINUTE),
     ] {
         let options = parse::<TracesArguments>(parameters)

@@ -21,7 +21,7 @@ pub const UNPAIRED_REASON: &str =
     "a missing or partial node, or a deleted log, may link this request ID to a trace";
 /// Why an absence is only possible near the time of a deleted log.
 pub const DELETED_LOG_REASON: &str =
-    "a log of that time has been deleted, so a negated step may have occurred";
+    "a log of that time has been deleted or has no timestamps, so a negated step may have occurred";
 /// Why a call that logged parent IDs show is only possible while there is a gap.
 pub const UNCOVERED_CALL_REASON: &str =
     "a missing or deleted log may have a span between the two; `>>` needs no such log";

@@ -9,7 +9,8 @@ mod reader;
 mod writer;
 
 pub use evaluation::{
-    OutlineRequest, OutlineResults, TraceResult, UndecidedTimes, evaluate_outlines,
+    MAX_OUTLINE_BYTES, OutlineRequest, OutlineResults, TraceResult, UndecidedTimes,
+    evaluate_outlines, find_outline_match,
 };
 pub use writer::OutlineWriter;
 

@@ -5,7 +5,9 @@ use insitu_model::links::{FieldOptions, QueryFields};
 use insitu_model::request::{Operation, Options, PlanOverrides, Request, SemiJoin};
 use insitu_query::Micros;
 use insitu_query::syntax::parse_pattern;
-use insitu_query::time::{DAY, HOUR, TimeError, Window, parse_duration, parse_time, to_timestamp};
+use insitu_query::time::{
+    DAY, HOUR, SECOND, TimeError, Window, parse_duration, parse_time, to_timestamp,
+};
 use jiff::ZonedDateTime;
 
 /// `None` is `all`.
@@ -24,7 +26,7 @@ pub struct CommonArguments {
     /// Number of results; 0 gives only the count, and all streams every result [default: 100]
     #[arg(long, short = 'n', value_name = "N|all", value_parser = parse_limit)]
     pub limit: Option<Limit>,
-    /// How long before --since a pattern's earlier steps may lie [default: its `within`, and at least 1m]
+    /// How long before --since a pattern's earlier steps may lie [default: 10s more than its `within`, and at least 1m]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub lookback: Option<Micros>,
     /// How far outside the window timelines and `and not` look [default: 1h]
@@ -122,12 +124,14 @@ pub(super) fn parse_bound(
     })
 }
 
-/// How long a match of the pattern of `operation` can last, as far as it says.
-fn get_max_span(operation: &Operation) -> Micros {
+/// How far apart the timestamps of a match of the pattern of `operation` can be, as far as it says.
+fn get_max_span(operation: &Operation, clock_skew: Option<Micros>) -> Micros {
+    // Only the agents know the configured bound. Each of two timestamps may also be rounded to a second.
+    let max_error = (clock_skew.unwrap_or(0).saturating_add(2 * SECOND)).max(10 * SECOND);
     match operation {
-        Operation::Traces { pattern, .. } => {
-            parse_pattern(pattern).map_or(0, |pattern| pattern.root.get_max_span())
-        }
+        Operation::Traces { pattern, .. } => parse_pattern(pattern)
+            .map_or(0, |pattern| pattern.root.get_max_span())
+            .saturating_add(max_error),
         _ => 0,
     }
 }
@@ -161,9 +165,11 @@ impl CommonArguments {
         QueryFields::parse(&fields).map_err(ArgumentError::Invalid)?;
         let options = Options {
             limit: self.limit.map_or(defaults.limit, |limit| limit.0),
-            lookback: self
-                .lookback
-                .unwrap_or_else(|| defaults.lookback.max(get_max_span(&operation))),
+            lookback: self.lookback.unwrap_or_else(|| {
+                defaults
+                    .lookback
+                    .max(get_max_span(&operation, self.clock_skew))
+            }),
             margin: self.margin.unwrap_or(defaults.margin),
             settle: self.settle.unwrap_or(defaults.settle),
             timeout: self.timeout.unwrap_or(defaults.timeout),

@@ -1,15 +1,22 @@
 //! What the first round reports of the logs that the node has listed and no longer has.
 
 use crate::leaf::Leaf;
+use insitu_join::get_negated_window;
 use insitu_join::links::normalize_times;
 use insitu_model::causes::Analysis;
 use insitu_model::coverage::DeletedContent;
 use insitu_model::coverage::log_starts::merge_log_starts;
 use insitu_model::request::Operation;
+use insitu_model::store::StepScan;
 use insitu_protocol::LeafReport;
+use insitu_query::Micros;
 use insitu_query::filter::Filter;
+use insitu_query::pattern::Pattern;
+use insitu_query::syntax::{parse_filter, quote_value};
 use insitu_query::time::Window;
 use std::cmp::Reverse;
+use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 /// Past this many entries that are no holes, the older ones become one without a path.
 const MAX_NAMED_CONTENT_COUNT: usize = 16;
@@ -89,6 +96,40 @@ impl Leaf {
         Some(Window { since, until }.widen(reach, reach))
     }
 
+    /// The times at which the matches of negated steps in logs without timestamps may have been written, if their
+    /// write times lie after those steps' window and their bounds reach into it. Like deleted lines, no step selects them.
+    fn find_undated_window(&self, pattern: &Pattern) -> Option<Window> {
+        let (snapshot, options) = (self.get_snapshot(), &self.request.options);
+        let later = Window {
+            since: get_negated_window(self.request.window, options).until,
+            until: Micros::MAX,
+        };
+        let negated_steps = pattern.steps.iter().filter(|step| step.is_negated);
+        negated_steps.clone().next()?;
+        let files = snapshot.list_files().into_iter();
+        let undated = files.filter(|file| file.first_time.is_none() && file.window.overlaps(later));
+        let paths = undated
+            .filter_map(|file| parse_filter(&format!("path:{}", quote_value(&file.path))).ok());
+        let paths = Some(Vec::from_iter(paths)).filter(|paths| !paths.is_empty())?;
+        let steps = Filter::Or(negated_steps.map(|step| step.filter.clone()).collect());
+        let scan = StepScan {
+            filter: Filter::And(vec![Filter::Or(paths), steps]),
+            window: later,
+        };
+        let earliest = AtomicI64::new(Micros::MAX);
+        snapshot.read_tuples(&[scan], None, &|run| {
+            let starts = run
+                .tuples
+                .iter()
+                .map(|it| it.time - it.resolution.get_max_lead());
+            earliest.fetch_min(starts.min().unwrap_or(Micros::MAX), Relaxed);
+            ControlFlow::Continue(())
+        });
+        let since = Some(earliest.into_inner()).filter(|since| *since < later.since)?;
+        let until = later.since;
+        Some(Window { since, until }.widen(options.margin, 0))
+    }
+
     /// Adds the time of each deleted log to `report`, with the margin on both sides for the trace's other steps.
     fn report_deleted_times(&self, report: &mut LeafReport, lost_windows: &[Window]) {
         let Some(pattern) = self.statement.get_pattern() else {
@@ -101,6 +142,7 @@ impl Leaf {
         let searched_window = self.get_searched_window();
         let unrecorded_window =
             (self.find_unrecorded_window()).filter(|window| window.overlaps(searched_window));
+        let undated_window = self.find_undated_window(pattern);
         let list_times = |filters| {
             let windows = (self
                 .get_snapshot()
@@ -109,7 +151,12 @@ impl Leaf {
             .chain(lost_windows.iter().copied())
             .filter(|window| window.overlaps(searched_window))
             .map(|window| window.widen(options.margin, options.margin.max(options.lookback)));
-            normalize_times(windows.chain(unrecorded_window).collect())
+            normalize_times(
+                windows
+                    .chain(unrecorded_window)
+                    .chain(undated_window)
+                    .collect(),
+            )
         };
         let negated_steps = pattern.steps.iter().filter(|step| step.is_negated);
         let filters = Vec::from_iter(negated_steps.map(|step| &step.filter));

@@ -134,9 +134,7 @@ pub(crate) async fn evaluate_page<const IS_AFTER_COUNT: bool>(
     let thread_count = (reply.output / MIN_THREAD_BYTES) as usize;
     let trace_count = read.traces.list_fingerprints().len();
     let share_length = trace_count.div_ceil(thread_count.min(max_thread_count).max(1));
-    let nodes = session.get_nodes();
-    let mut sorted_nodes = Vec::from_iter(0..nodes.len() as NodeIndex);
-    sorted_nodes.sort_by_key(|&node| &nodes[node as usize].name);
+    let sorted_nodes = sort_nodes_by_name(session);
     let leaf = session.leaf.clone();
     let evaluate_share = Arc::new(move |start: usize| {
         let request = OutlineRequest {
@@ -161,4 +159,12 @@ pub(crate) async fn evaluate_page<const IS_AFTER_COUNT: bool>(
         results.append(job.await?.ok_or(GapReason::Failed)?);
     }
     Ok(evaluated)
+}
+
+/// See [`OutlineRequest::sorted_nodes`].
+pub(crate) fn sort_nodes_by_name(session: &Session) -> Vec<NodeIndex> {
+    let nodes = session.get_nodes();
+    let mut sorted_nodes = Vec::from_iter(0..nodes.len() as NodeIndex);
+    sorted_nodes.sort_by_key(|&node| &nodes[node as usize].name);
+    sorted_nodes
 }

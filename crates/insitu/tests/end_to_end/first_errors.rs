@@ -230,6 +230,8 @@ struct Script<'a> {
     index: i64,
     has_parent_ids: bool,
     time: Micros,
+    /// Between two events.
+    interval: Micros,
     span_count: i64,
 }
 
@@ -253,7 +255,7 @@ impl Script<'_> {
         if self.has_parent_ids && span > 0 {
             event["parent_span_id"] = format_span_id(0).into();
         }
-        self.time += 3 * MILLISECOND;
+        self.time += self.interval;
         self.logs.add_event(service, self.time, level, event);
     }
 
@@ -278,6 +280,7 @@ fn add_failing_request(logs: &mut Logs, rng: &mut StdRng, index: i64) {
         index,
         has_parent_ids: rng.random_bool(0.5),
         time: index * 10 * SECOND,
+        interval: 3 * MILLISECOND,
         span_count: 0,
     };
     let retry_steps = [
@@ -379,13 +382,24 @@ fn cleanup_is_not_taken_for_a_recovery() {
     let _machine = share_machine();
     let directory = tempfile::tempdir().unwrap();
     let mut logs = Logs::default();
-    let requests = || (0..).zip(cases.iter().flat_map(|case| [(case, true), (case, false)]));
-    for (index, ((calls, _), has_parent_ids)) in requests() {
+    // The default bound orders the events of two nodes only at the longer interval.
+    let variants = [true, false]
+        .map(|has_ids| [(has_ids, 3 * MILLISECOND), (has_ids, 2 * SECOND)])
+        .concat();
+    let requests = || {
+        (0..).zip(
+            cases
+                .iter()
+                .flat_map(|case| variants.iter().map(move |it| (case, *it))),
+        )
+    };
+    for (index, ((calls, _), (has_parent_ids, interval))) in requests() {
         let mut script = Script {
             logs: &mut logs,
             index,
             has_parent_ids,
-            time: index * 10 * SECOND,
+            time: index * 100 * SECOND,
+            interval,
             span_count: 0,
         };
         script.log("front", ("info", "checkout"), false);
@@ -396,9 +410,9 @@ fn cleanup_is_not_taken_for_a_recovery() {
     }
     logs.write_files(directory.path());
     let cluster = start_cluster(directory.path());
-    for (index, ((calls, expected), _)) in requests() {
+    for (index, ((calls, expected), (_, interval))) in requests() {
         let pattern = format!("{{trace_id:{:032x}}}", 0xdef_0000 + index);
-        // The events are 3 ms apart, so the default bound leaves more candidates.
+        // For events that are 3 ms apart, the default bound leaves more candidates.
         let (traces, _) = run_command(&cluster.client, &["traces", &pattern]);
         let events = traces[0]["events"].as_array().unwrap().iter();
         let marked =
@@ -409,7 +423,8 @@ fn cleanup_is_not_taken_for_a_recovery() {
             "{index}: {services:?}"
         );
 
-        let arguments = ["traces", &pattern, "--clock-skew=0s"];
+        let mut arguments = vec!["traces", &pattern];
+        arguments.extend((interval < SECOND).then_some("--clock-skew=0s"));
         let (traces, timeline_summary) = run_command(&cluster.client, &arguments);
         let events = traces[0]["events"].as_array().unwrap().iter();
         let mark = if expected.len() > 1 {
@@ -448,6 +463,7 @@ fn oracle_rejects_an_unfounded_first_error_gap() {
         index: 0,
         has_parent_ids: true,
         time: 0,
+        interval: 3 * MILLISECOND,
         span_count: 0,
     };
     script.log("front", ("info", "checkout"), false);

@@ -6,14 +6,14 @@ use super::reader::{DecodedTrace, PageReader};
 use crate::evaluator::{Evaluator, Outcome};
 use crate::trace_facts::find_group;
 use crate::{
-    DecodeError, MatchContext, TraceDuration, TraceEvent, Verdict, get_positive_steps,
-    measure_duration,
+    DecodeError, Match, MatchContext, TraceDuration, TraceEvent, Verdict, find_match_with_spans,
+    get_positive_steps, measure_duration,
 };
 use foldhash::HashMap;
 use insitu_model::facts::{EventFacts, encode_stated_duration};
 use insitu_model::graph::{EdgeCounts, Edges};
 use insitu_model::store::Work;
-use insitu_model::timeline::{Doubt, GetClock, Outline, TraceSpans};
+use insitu_model::timeline::{Doubt, GetClock, NodeClock, Outline, TraceSpans};
 use insitu_query::Micros;
 use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
@@ -22,7 +22,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 /// About 100,000 events, which take 30 MB while they are evaluated.
-const MAX_TRACE_BYTES: usize = 2 << 20;
+pub const MAX_OUTLINE_BYTES: usize = 2 << 20;
 
 pub struct OutlineRequest<'a> {
     pub context: MatchContext<'a>,
@@ -32,6 +32,14 @@ pub struct OutlineRequest<'a> {
     /// The number of traces that each stands for in the edges.
     pub weight: u64,
     pub work: &'a Work,
+}
+
+impl OutlineRequest<'_> {
+    /// `rank` is an index into `sorted_nodes`.
+    fn get_clock(&self, rank: u32, time: Micros) -> NodeClock {
+        let node = self.sorted_nodes[rank as usize];
+        self.context.clocks.get_node_clock(Some(node), time)
+    }
 }
 
 /// Has only what the [`OutlineSpec`] asks for.
@@ -84,15 +92,8 @@ pub fn evaluate_outlines(
     frames: &[(u32, &[u8])],
     traces: Range<usize>,
 ) -> Result<OutlineResults, DecodeError> {
-    let mut node_ranks = vec![0; request.sorted_nodes.len()];
-    for (&node, rank) in request.sorted_nodes.iter().zip(0..) {
-        node_ranks[node as usize] = rank;
-    }
-    let reader = PageReader::parse(frames, &node_ranks, traces)?;
-    let get_clock = |rank: u32, time| {
-        let node = request.sorted_nodes[rank as usize];
-        request.context.clocks.get_node_clock(Some(node), time)
-    };
+    let reader = parse_page(request, frames, traces)?;
+    let get_clock = |rank, time| request.get_clock(rank, time);
     let mut page = PageEvaluator {
         request,
         get_clock: &get_clock,
@@ -105,7 +106,8 @@ pub fn evaluate_outlines(
     };
     let (mut trace, mut results) = (DecodedTrace::default(), Vec::new());
     for parts in (reader.traces.iter()).take_while(|_| !request.work.is_cancelled.load(Relaxed)) {
-        let is_skipped = parts.iter().map(|part| part.bytes.len()).sum::<usize>() > MAX_TRACE_BYTES;
+        let is_skipped =
+            parts.iter().map(|part| part.bytes.len()).sum::<usize>() > MAX_OUTLINE_BYTES;
         reader.decode_trace(if is_skipped { &[] } else { parts }, &mut trace)?;
         results.push(TraceResult {
             is_skipped,
@@ -114,6 +116,51 @@ pub fn evaluate_outlines(
         request.work.progress.fetch_add(1, Relaxed);
     }
     Ok(page.finish(results, &reader))
+}
+
+fn parse_page<'a>(
+    request: &OutlineRequest<'_>,
+    frames: &[(u32, &'a [u8])],
+    traces: Range<usize>,
+) -> Result<PageReader<'a>, DecodeError> {
+    let mut node_ranks = vec![0; request.sorted_nodes.len()];
+    for (&node, rank) in request.sorted_nodes.iter().zip(0..) {
+        node_ranks[node as usize] = rank;
+    }
+    PageReader::parse(frames, &node_ranks, traces)
+}
+
+/// The events of the only trace of `frames`, and a match among them.
+pub fn find_outline_match(
+    request: &OutlineRequest<'_>,
+    frames: &[(u32, &[u8])],
+) -> Option<(Vec<TraceEvent>, Match)> {
+    let (reader, mut trace) = (
+        parse_page(request, frames, 0..1).ok()?,
+        DecodedTrace::default(),
+    );
+    reader.decode_trace(&reader.traces[0], &mut trace).ok()?;
+    let spans = Outline::new(trace.events.clone(), &|rank, time| {
+        request.get_clock(rank, time)
+    })
+    .list_spans();
+    let duration = measure_outline_duration(&trace, request.context);
+    let found = find_match_with_spans(request.context, &trace.step_events, duration, Some(spans))?;
+    Some((trace.step_events, found))
+}
+
+fn measure_outline_duration(trace: &DecodedTrace<'_>, context: MatchContext<'_>) -> TraceDuration {
+    if !context.pattern.root.has_duration() {
+        return TraceDuration::default();
+    }
+    let texts = trace.texts.iter().enumerate();
+    let counted = texts.filter(|(_, text)| text.flags & IS_FROM_LINK_FIELD == 0);
+    let timed_events = counted.map(|(index, text)| {
+        let stated = trace.events[index].duration.map(|it| it.length);
+        let stated = encode_stated_duration(text.details.other_duration.or(stated));
+        (trace.step_events[index], stated)
+    });
+    measure_duration(&mut Vec::from_iter(timed_events), context.clocks)
 }
 
 struct PageEvaluator<'a> {
@@ -239,18 +286,7 @@ impl PageEvaluator<'_> {
     }
 
     fn test_pattern(&mut self, trace: &DecodedTrace<'_>, outline: &Outline<'_>) -> Option<Outcome> {
-        let context = self.request.context;
-        let mut duration = TraceDuration::default();
-        if context.pattern.root.has_duration() {
-            let texts = trace.texts.iter().enumerate();
-            let counted = texts.filter(|(_, text)| text.flags & IS_FROM_LINK_FIELD == 0);
-            let timed_events = counted.map(|(index, text)| {
-                let stated = trace.events[index].duration.map(|it| it.length);
-                let stated = encode_stated_duration(text.details.other_duration.or(stated));
-                (trace.step_events[index], stated)
-            });
-            duration = measure_duration(&mut Vec::from_iter(timed_events), context.clocks);
-        }
+        let duration = measure_outline_duration(trace, self.request.context);
         let facts = (duration, Some(outline.list_spans()));
         let buffers = (&mut self.order, &mut self.sorted_events);
         let found = (self.evaluator).evaluate_whole_trace(&trace.step_events, facts, buffers);

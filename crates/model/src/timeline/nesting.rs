@@ -31,6 +31,7 @@ pub(super) fn infer_parents(
             hulls[parent] = (hulls[parent].0.min(start), hulls[parent].1.max(end));
         }
     }
+    extend_first_proxy(tree, &mut hulls);
     // The sort is stable, so every parent stays before its children, and nesting under an earlier span makes no cycle.
     let is_root = |span: &TreeSpan| lines[span.first_line].is_root && span.parent_id_line.is_none();
     let is_outer = |span: &TreeSpan| span.parent.is_none() && (span.is_proxy || is_root(span));
@@ -48,6 +49,21 @@ pub(super) fn infer_parents(
     };
     nest_in_request_span(tree, schedule, &hulls, may_be_root)
         | nest_in_request_span(tree, schedule, &hulls, |span| span.is_proxy)
+}
+
+/// Extends the hull of a proxy that begins the trace to the ends of the traced roots that begin during its request. Its
+/// upstream outlasts it after a timeout, and by a millisecond if it truncates its start and its duration.
+fn extend_first_proxy(tree: &SpanTree, hulls: &mut [(Micros, Micros)]) {
+    let roots = (0..tree.spans.len()).filter(|span| tree.spans[*span].parent.is_none());
+    let proxies = roots.clone().filter(|span| tree.spans[*span].is_proxy);
+    let Some(proxy) = proxies.min_by_key(|span| (hulls[*span].0, Reverse(hulls[*span].1))) else {
+        return;
+    };
+    let (start, end) = hulls[proxy];
+    if roots.clone().all(|span| hulls[span].0 >= start) {
+        let upstreams = roots.filter(|span| tree.spans[*span].has_id && hulls[*span].0 < end);
+        hulls[proxy].1 = upstreams.map(|span| hulls[span].1).fold(end, Micros::max);
+    }
 }
 
 /// Nests each root under the latest of `sorted_spans` that contains it. A span for which `is_trace_root` is true

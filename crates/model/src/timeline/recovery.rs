@@ -91,21 +91,43 @@ pub(super) fn find_recovery(
     let timeline = Timeline { order, ..timeline };
     let path = CallPath::new(timeline.tree, timeline.tree.line_spans[origin]);
     let (tree, texts) = (timeline.tree, timeline.texts);
+    let list_later_lines = |error: usize| {
+        let span = tree.line_spans[error];
+        let later = error + 1..tree.node_lines[tree.spans[span].node].end;
+        later
+            .filter(move |it| tree.line_spans[*it] == span)
+            .map(|it| &lines[it])
+    };
+    let is_own = |error: usize| lines[error].service == lines[origin].service;
     let is_left_behind = |error: usize| {
         let evidence = texts.read_evidence(lines[error].index);
-        let span = tree.line_spans[error];
-        let mut later = error + 1..tree.node_lines[tree.spans[span].node].end;
-        lines[error].service == lines[origin].service
+        is_own(error)
             || evidence.is_retry
             || evidence.is_fallback
-            || later.any(|it| tree.line_spans[it] == span && texts.shows_progress(lines[it].index))
+            || list_later_lines(error).any(|it| texts.shows_progress(it.index))
+    };
+    // A span that only the timing puts above the origin may have retried a call of its own, and failed again.
+    let may_have_failed = |error: usize| {
+        let get_ancestor = |span: &usize| tree.spans[*span].get_proven_ancestor();
+        let mut callers = std::iter::successors(Some(tree.line_spans[origin]), get_ancestor);
+        let reports_success = |it: &OutlineEvent| {
+            texts.shows_progress(it.index) && texts.read_evidence(it.index).is_success
+        };
+        !is_own(error)
+            && !texts.read_evidence(lines[error].index).is_fallback
+            && !callers.any(|it| it == tree.line_spans[error])
+            && list_later_lines(error).any(|it| it.is_error)
+            && !list_later_lines(error).any(reports_success)
     };
     if let Some(mut recovery) = find_continuation(timeline, &path, position, errors) {
-        (recovery.undecided).extend(recovery.recovered.iter().filter(|it| !is_left_behind(**it)));
+        let recovered = recovery.recovered.iter();
+        (recovery.undecided)
+            .extend(recovered.filter(|it| !is_left_behind(**it) || may_have_failed(**it)));
         return Some(recovery);
     }
     let mut recovery = find_unordered_recovery(timeline, &path, position, errors)?;
     recovery.recovered.retain(|error| is_left_behind(*error));
+    (recovery.undecided).extend(recovery.recovered.iter().filter(|it| may_have_failed(**it)));
     (recovery.recovered.len() < errors.len()).then_some(recovery)
 }
 
@@ -203,6 +225,7 @@ fn find_continuation(
                     && (attempt.other_progress_time)
                         .is_some_and(|other| time - other <= MILLISECOND);
                 attempt.has_succeeded = true;
+                attempt.running_span = Some(span).filter(|_| !is_fallback());
                 attempt.has_reported_success |=
                     texts.shows_progress(line.index) && texts.read_evidence(line.index).is_success;
             } else {
@@ -231,7 +254,15 @@ fn find_continuation(
             let is_within_failed_caller = failed_caller
                 .is_none_or(|failed| path_position.is_some_and(|position| position <= failed));
             if has_recovered && is_within_failed_caller || is_new_call && failed_caller.is_none() {
-                let proof = match is_proven(position) {
+                // The retry may still be running, and fail after this error.
+                let running_span = attempt
+                    .running_span
+                    .filter(|_| !attempt.has_reported_success);
+                let fails_later = running_span.is_some_and(|span| {
+                    (order[position..].iter())
+                        .any(|it| lines[*it].is_error && tree.line_spans[*it] == span)
+                });
+                let proof = match !fails_later && is_proven(position) {
                     true => Proof::Proven,
                     false => Proof::Unproven,
                 };
@@ -407,6 +438,8 @@ struct Attempt {
     has_succeeded: bool,
     /// That progress includes [`super::RecoveryEvidence::is_success`].
     has_reported_success: bool,
+    /// The span of its latest progress, unless that is a fallback.
+    running_span: Option<usize>,
     /// Another service has made progress after that.
     has_later_progress: bool,
     /// Of the latest progress of another service.

@@ -58,12 +58,15 @@ impl KnownTrace<'_> {
                         error.error.as_ref().is_some_and(|it| it.may_announce_retry)
                             && follows(progress, error)
                     };
-                    let is_own = progress.occurrence.ids.service == event.occurrence.ids.service;
-                    is_own && list_errors().any(is_retried)
+                    let is_own_success = progress.may_report_success
+                        && progress.occurrence.ids.service == event.occurrence.ids.service;
+                    is_own_success && list_errors().any(is_retried)
                         || list_errors().any(|error| {
                             follows(error, event)
                                 && follows(error, progress)
-                                && (may_be_caller || has_other_service(error, event) || is_own)
+                                && (may_be_caller
+                                    || has_other_service(error, event)
+                                    || is_own_success)
                         })
                 })
             };

@@ -31,7 +31,7 @@ use std::collections::HashSet;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
-pub(crate) use timelines::recovery::{may_announce_retry, may_report_fallback};
+pub(crate) use timelines::recovery::{may_announce_retry, may_report_success};
 pub(crate) use timelines::undecided::remove_first_error_gaps;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -107,8 +107,10 @@ pub struct KnownEvent {
     pub ids: Vec<RankedId>,
     /// Set if its level is `error` or higher.
     pub error: Option<Box<ErrorSpans>>,
-    /// Its level is below `warn`, or it may report a fallback, so it may show that a request has recovered from an error.
+    /// Its level is below `warn`, so it may show that a request has recovered from an error.
     pub may_show_progress: bool,
+    /// It may also report a success.
+    pub may_report_success: bool,
     /// The groups that an aggregate counts it in.
     pub groups: Vec<Group>,
     /// The numbers in the field of `--value`.

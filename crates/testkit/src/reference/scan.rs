@@ -9,7 +9,7 @@ use crate::linking::{get_low_half, normalize_value};
 use crate::oracle::groups::FIRST_ERROR_PREFIX;
 use crate::oracle::{
     Batch, ErrorSpans, EventSource, KnownEvent, RankedId, Timing, TraceKey, may_announce_retry,
-    may_report_fallback, violation,
+    may_report_success, violation,
 };
 use crate::time::{HOUR, MILLISECOND, Micros, SECOND};
 use crate::{Operation, Query};
@@ -306,8 +306,9 @@ impl ScannedEvent<'_> {
                 ..self.occurrence
             },
             error: (self.event.level >= Some(Level::Error)).then(|| get_spans().into()),
-            may_show_progress: self.event.level < Some(Level::Warn)
-                || may_report_fallback(&String::from_utf8_lossy(self.event.raw)),
+            may_show_progress: self.event.level < Some(Level::Warn),
+            may_report_success: self.event.level < Some(Level::Warn)
+                && may_report_success(&String::from_utf8_lossy(self.event.raw)),
             path: self.path.clone(),
             offset: self.offset,
             line_id: self

@@ -38,7 +38,9 @@ impl Manifest {
     pub fn list_timeline_gaps(&self, extent: Window) -> Vec<Window> {
         let options = &self.session.get_request().options;
         let skew = (options.clock_skew).unwrap_or(self.session.resources.config.clock_skew);
-        let reach = options.lookback.max(skew);
+        // The pair that links a request ID to its trace may lie anywhere in the margin.
+        let pair_reach = options.margin * i64::from(self.get_id_presence().has_keyless_events());
+        let reach = options.lookback.max(skew).max(pair_reach);
         let windows = (self.list_deleted_windows()).map(|window| window.widen(reach, reach));
         normalize_times(windows.filter(|window| window.overlaps(extent)).collect())
     }

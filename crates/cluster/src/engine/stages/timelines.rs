@@ -7,12 +7,16 @@ use super::resumption::{has_unordered_ties, skip_preceding_matches};
 use super::trace_sample::{MAX_TRACE_BYTES, gather_sample};
 use crate::engine::pass::Pass;
 use crate::leaf::{MemberList, Operator, Reply, TraceSet};
+use crate::operators::evaluate_spans::sort_nodes_by_name;
 use crate::operators::fetch_step_events::FetchStepEvents;
 use crate::operators::fetch_traces::{FetchTraces, FetchedLines};
+use crate::operators::join_partition::borrow_batches;
 use crate::operators::measure_traces::MeasureTraces;
+use crate::operators::read_spans::ReadSpans;
 use crate::operators::sample_trace::SampleTrace;
 use insitu_join::links::LinkGraph;
-use insitu_join::{TraceEvent, Verdict, Winner, find_match_with_any_duration};
+use insitu_join::outlines::{MAX_OUTLINE_BYTES, OutlineRequest, find_outline_match};
+use insitu_join::{Match, TraceEvent, Verdict, Winner, find_match_with_any_duration};
 use insitu_model::record::Certainty;
 use insitu_model::request::Operation;
 use insitu_protocol::ResumeCursor;
@@ -97,6 +101,15 @@ pub(super) async fn look_up_trace(pass: &mut Pass<'_>, trace_id: &str) {
     fetch
         .emit_page(&winners, Some(reply), fetch.pass.get_cursor())
         .await;
+}
+
+fn build_sampled_match(events: &[TraceEvent], mut found: Match) -> SampledMatch {
+    let matched_events = found.events.iter().map(|&index| events[index]).collect();
+    found.events = (0..found.events.len()).collect();
+    SampledMatch {
+        events: matched_events,
+        found: Some(found),
+    }
 }
 
 /// A trace that is named by a request ID would be replaced by a pair that a gap hides.
@@ -428,6 +441,11 @@ impl Fetch<'_, '_> {
         if session.leaf.statement.get_pattern().is_none() {
             return SampledMatch::default();
         }
+        if session.leaf.statement.outlines.tests_spans
+            && let Some(sample) = self.match_outline(winner).await
+        {
+            return sample;
+        }
         let trace = self.build_trace_set(&[winner]);
         let operator = FetchStepEvents::new(trace, event_count, session.get_nodes().len());
         let events = self.gather(operator.clone(), &[winner]).await.output;
@@ -445,6 +463,30 @@ impl Fetch<'_, '_> {
         sample
     }
 
+    /// The events of the steps alone do not show which span calls which. `None` if the outline is too large.
+    async fn match_outline(&mut self, winner: Winner) -> Option<SampledMatch> {
+        let read = ReadSpans::<true> {
+            traces: self.build_trace_set(&[winner]),
+            max_bytes: MAX_OUTLINE_BYTES as u64,
+            reads_all_evidence: false,
+        };
+        let frames = self.gather(read, &[winner]).await.frames;
+        let (session, matcher) = (self.pass.session, self.matcher.clone());
+        let (leaf, sorted_nodes) = (session.leaf.clone(), sort_nodes_by_name(session));
+        let find = move || {
+            let request = OutlineRequest {
+                context: matcher.get_context(leaf.statement.get_pattern()?),
+                spec: &leaf.statement.outlines,
+                sorted_nodes: &sorted_nodes,
+                weight: 1,
+                work: &leaf.work,
+            };
+            let (events, found) = find_outline_match(&request, &borrow_batches(&frames))?;
+            Some(build_sampled_match(&events, found))
+        };
+        (run_blocking(&*session.resources.runtime, JobKind::Compute, find).await).ok()?
+    }
+
     async fn match_step_events(&mut self, events: Vec<TraceEvent>) -> SampledMatch {
         let session = self.pass.session;
         let leaf = session.leaf.clone();
@@ -452,13 +494,8 @@ impl Fetch<'_, '_> {
         let find = move || {
             let context = matcher.get_context(leaf.statement.get_pattern()?);
             // The join has tested the duration, which these events do not give.
-            let mut found = find_match_with_any_duration(context, &events)?;
-            let matched_events = found.events.iter().map(|&index| events[index]).collect();
-            found.events = (0..found.events.len()).collect();
-            Some(SampledMatch {
-                events: matched_events,
-                found: Some(found),
-            })
+            let found = find_match_with_any_duration(context, &events)?;
+            Some(build_sampled_match(&events, found))
         };
         let result = run_blocking(&*session.resources.runtime, JobKind::Compute, find).await;
         result.ok().flatten().unwrap_or_default()

@@ -27,6 +27,8 @@ pub struct TrueSpan {
     pub recovers: bool,
     /// Its last line is an error.
     pub fails: bool,
+    /// Before that, it logs an error and begins a retry.
+    pub has_failed_retry: bool,
 }
 
 impl TrueSpan {
@@ -37,7 +39,14 @@ impl TrueSpan {
                 self.logs_start,
                 (self.start, Level::Info, "request received"),
             ),
-            (self.recovers, (middle, Level::Error, "timeout, retrying")),
+            (
+                self.recovers || self.has_failed_retry,
+                (middle, Level::Error, "timeout, retrying"),
+            ),
+            (
+                self.has_failed_retry && self.logs_start,
+                (middle + 50, Level::Info, "attempt 2"),
+            ),
             (
                 self.logs_after_reply,
                 (self.end - 100, Level::Warn, "got a reply"),
@@ -46,6 +55,11 @@ impl TrueSpan {
             (self.fails, (self.end, Level::Error, "request failed")),
         ];
         (events.into_iter()).filter_map(|(is_logged, event)| is_logged.then_some(event))
+    }
+
+    /// The time of its first error.
+    pub fn find_error_time(&self) -> Option<Micros> {
+        Some(self.list_events().find(|event| event.1 == Level::Error)?.0)
     }
 
     /// The earliest time that its lines show.
@@ -112,13 +126,18 @@ impl Request {
             SpanIds::Absent,
             SpanIds::Shared,
         ];
-        Request {
+        let mut request = Request {
             spans,
             ids: *ids.choose(rng).unwrap(),
             offsets: std::array::from_fn(|_| rng.random_range(0..max_offset)),
             resolutions: std::array::from_fn(|_| *units.choose(rng).unwrap()),
             is_measured: rng.random_bool(0.5),
+        };
+        for index in 0..request.spans.len() {
+            let may_retry = request.spans[index].fails && request.is_leaf(index);
+            request.spans[index].has_failed_retry = may_retry && rng.random_bool(0.3);
         }
+        request
     }
 
     pub fn is_precise(&self) -> bool {
@@ -298,6 +317,7 @@ fn add_span(
         states_duration: rng.random_bool(0.3),
         recovers: is_leaf && rng.random_bool(0.2),
         fails: false,
+        has_failed_retry: false,
     });
     let child_count = if is_leaf { 0 } else { rng.random_range(1..=3) };
     // A span that passes its ID on makes no other call, which would name that ID too.

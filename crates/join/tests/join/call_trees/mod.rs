@@ -26,11 +26,15 @@ fn true_first_error_is_a_candidate() {
         let is_candidate =
             |line: &&Line| line.placement.is_first_error || line.placement.may_be_first_error;
         let candidates = lines.iter().filter(is_candidate);
-        let candidates = Vec::from_iter(candidates.map(get_true_span));
+        let mut candidates = Vec::from_iter(candidates.map(get_true_span));
+        // Both errors of a failed retry may be marked.
+        candidates.dedup();
         let spans = &request.spans;
         let failed = Vec::from_iter((0..spans.len()).filter(|span| spans[*span].fails));
-        let origin = *failed.iter().min_by_key(|it| spans[**it].end).unwrap();
-        let is_tied = |span: &usize| spans[*span].end == spans[origin].end;
+        let get_error_time = |span: usize| spans[span].find_error_time().unwrap();
+        let origin = *failed.iter().min_by_key(|it| get_error_time(**it)).unwrap();
+        let is_tied =
+            |span: &usize| spans[*span].fails && get_error_time(*span) == get_error_time(origin);
         assert!(
             candidates.iter().any(is_tied),
             "seed {seed}: {candidates:?} lack {origin} in {request:?}"
@@ -42,12 +46,35 @@ fn true_first_error_is_a_candidate() {
         };
         let is_separated = |span: &usize| {
             request.list_ancestors(origin).any(|it| it == *span)
-                || spans[*span].end > spans[origin].end + min_distance
+                || get_error_time(*span) > get_error_time(origin) + min_distance
         };
+        let max_rounding = request
+            .resolutions
+            .iter()
+            .map(|it| it.as_micros())
+            .max()
+            .unwrap();
+        let latest_time = get_error_time(origin) + min_distance + 2 * max_rounding;
+        // Only after a retry's progress can the request have gone on to a later error.
+        let has_progress =
+            (spans.iter()).any(|it| it.recovers || it.has_failed_retry && it.logs_start);
+        // Without parent IDs, a successful call beside the failed one can pass for a caller that has recovered.
+        let has_known_callers =
+            request.ids == SpanIds::WithParents || spans.iter().all(|it| it.fails);
+        for &span in candidates
+            .iter()
+            .filter(|_| !has_progress && has_known_callers)
+        {
+            assert!(
+                get_error_time(span) <= latest_time,
+                "seed {seed}: {span} is certainly later than {origin} in {request:?}"
+            );
+        }
         if request.ids == SpanIds::WithParents
             && request.is_precise()
             && failed.iter().all(is_separated)
             && !spans.iter().any(|span| span.recovers)
+            && (!has_progress || failed.len() == request.list_ancestors(origin).count())
         {
             assert_eq!(candidates, [origin], "seed {seed}: {request:?}");
         }

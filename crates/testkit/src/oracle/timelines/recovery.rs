@@ -17,12 +17,6 @@ static FAILURE: LazyLock<Regex> = LazyLock::new(|| {
         .expect("the regex is valid")
 });
 
-/// Occurs in every line that reports a fallback.
-static FALLBACK_HINT: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new("(?i)falling back|fell back|fallback|(?:continuing|proceeding) without")
-        .expect("the regex is valid")
-});
-
 /// Occurs in every error that announces a retry.
 static RETRY_HINT: LazyLock<Regex> =
     LazyLock::new(|| Regex::new("(?i)retry|trying again").expect("the regex is valid"));
@@ -33,15 +27,11 @@ static SUCCESS_HINT: LazyLock<Regex> = LazyLock::new(|| {
         .expect("the regex is valid")
 });
 
-pub fn may_report_fallback(text: &str) -> bool {
-    FALLBACK_HINT.is_match(text)
-}
-
 pub fn may_announce_retry(text: &str) -> bool {
     RETRY_HINT.is_match(text)
 }
 
-fn may_report_success(text: &str) -> bool {
+pub fn may_report_success(text: &str) -> bool {
     SUCCESS_HINT.is_match(text)
 }
 
@@ -85,16 +75,15 @@ impl Recoveries<'_> {
         })
     }
 
-    /// Whether a later event may report a retry's progress or a fallback for the error at `origin`, in any order with
+    /// Whether a later event may report a retry's progress for the error at `origin`, in any order with
     /// the other services' events.
     /// A caller's error that announces the retry goes with its callee's.
     pub fn may_have_evidence(&self, origin: usize) -> bool {
         (self.events[origin].0.text.as_deref()).is_some_and(may_announce_retry)
             || (origin..self.events.len()).any(|index| {
                 let line = self.events[index].0;
-                line.text.as_deref().is_some_and(may_report_fallback)
-                    || self.is_same_service(origin, index)
-                        && !matches!(line.level.as_deref(), Some("warn" | "error" | "fatal"))
+                self.is_same_service(origin, index)
+                    && !matches!(line.level.as_deref(), Some("warn" | "error" | "fatal"))
             })
     }
 
@@ -162,9 +151,7 @@ impl Recoveries<'_> {
             let line = self.events[*index].0;
             let failure = if is_strict { &FAILURE_HINT } else { &FAILURE };
             let is_failure = (line.text.as_ref()).map_or(is_strict, |text| failure.is_match(text));
-            let is_fallback = !is_strict && line.text.as_deref().is_some_and(may_report_fallback);
-            is_fallback
-                || !is_failure && !matches!(line.level.as_deref(), Some("warn" | "error" | "fatal"))
+            !is_failure && !matches!(line.level.as_deref(), Some("warn" | "error" | "fatal"))
         }));
         let path = self.list_path(self.events[origin].1.span);
         let failure_path = self.list_path(self.events[failure].1.span);

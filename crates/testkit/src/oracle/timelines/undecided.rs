@@ -26,8 +26,8 @@ fn list_first_error_gaps(answer: &Answer) -> impl Iterator<Item = (&str, &TimeRa
     gaps.filter(|(_, gap)| is_first_error_gap(gap))
 }
 
-/// With `--by first_error`, each of those gaps needs an error that may precede another of its trace, or that follows one
-/// that the request may have recovered from.
+/// With `--by first_error`, each of those gaps needs two errors of one trace in different groups, of which either may be
+/// the earlier, or of which the request may have recovered from the earlier.
 pub fn check_grouped_first_error_gaps(case: &Case<'_>, answer: &Answer) -> Result<()> {
     let mut gaps = Vec::from_iter(list_first_error_gaps(answer));
     if gaps.is_empty() || !is_grouped_by_first_error(&case.query) {
@@ -58,10 +58,11 @@ pub fn check_grouped_first_error_gaps(case: &Case<'_>, answer: &Answer) -> Resul
                     let has_alternative = others.any(|other| {
                         let is_concurrent = follows(other, event) && follows(event, other);
                         let is_undated = error.resolution.max(other.occurrence.resolution) > SECOND;
-                        is_concurrent
-                            || is_undated
-                            || may_be_recovered(event)
-                            || may_be_recovered(other)
+                        other.groups != event.groups
+                            && (is_concurrent
+                                || is_undated
+                                || may_be_recovered(event) && follows(other, event)
+                                || may_be_recovered(other) && follows(event, other))
                     });
                     if has_alternative {
                         gaps.retain(|(node, gap)| {
