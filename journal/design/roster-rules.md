@@ -14,7 +14,7 @@ Agents of 0.4.0 must apply every change, so there can be no new operation and no
 | --- | --- | --- |
 | Refuses more | `Batch::review` removes the proposal before the ballot | 1587, 1604 |
 | Gives other operations | The batch starts with `Proposal::Level4Rules`, which 0.4.0 cannot decode. The proposer adds that only if the operations differ, and only if a majority has said that it can | 1585, 1601 |
-| Needs new evidence | A new `NodeFact`, which has a majority's attestations before it enters a batch | 1435 |
+| Needs new evidence | A new `NodeFact`, which has a majority's attestations before it enters a batch | 1435, undone for bug 2302 |
 | Needs a second entry for a name | The entry `NAME (new machine)` | 1589, 1710 |
 
 ## Rejected

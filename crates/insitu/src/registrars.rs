@@ -44,6 +44,11 @@ pub async fn set_registry(
     let voters = voters.map(<[String]>::to_vec);
     if is_new(&registry.registrars) {
         registry.former_registrars = std::mem::replace(&mut registry.registrars, registrars);
+        // A fleet that runs without registrars has no roster, and its first ones must not wait for unpublished ones.
+        let answers = &deployment.agent_inventories;
+        if !answers.is_empty() && answers.iter().all(|it| it.1.inventory.registry.is_none()) {
+            registry.former_registrars.clear();
+        }
     }
     if let Some(voters) = voters {
         registry.former_registrars = voters;

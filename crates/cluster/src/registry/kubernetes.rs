@@ -3,14 +3,12 @@
 use super::Context;
 use crate::kubernetes::{KubernetesApi, KubernetesNode, PodIdentity};
 use futures::StreamExt;
-use insitu_protocol::WireError;
 use insitu_protocol::registry::{PodApplication, RegistryRequest, RegistryResponse};
 use insitu_protocol::runtime::run_with;
 use insitu_query::Micros;
-use insitu_transport::TransportError;
 use insitu_trust::{
-    Application, Attestation, Inventory, KubernetesPool, Node, NodeClaim, NodeFact, Proposal,
-    TrustError, format_reused_name, strip_reused_name,
+    Application, Attestation, Inventory, KubernetesPool, NodeClaim, NodeFact, Proposal, TrustError,
+    format_reused_name, strip_reused_name,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -94,24 +92,6 @@ fn list_claims(
     deleted.chain(unlisted).collect()
 }
 
-fn find_application(fact: &NodeFact) -> Option<&Application> {
-    match fact {
-        NodeFact::HasAgent(application) | NodeFact::HasLostState { application, .. } => {
-            Some(application)
-        }
-        NodeFact::Exists | NodeFact::IsDeleted => None,
-    }
-}
-
-/// Whether `application` is from the Node and the address of `member`, with another key.
-fn is_successor(application: &Application, node_uid: &String, member: &Node) -> bool {
-    application.verify_applicant().is_ok_and(|(applicant, _)| {
-        member.get_node_uid() == Some(node_uid)
-            && member.address == applicant.address
-            && member.get_key().is_some_and(|key| *key != applicant.key)
-    })
-}
-
 impl Context {
     fn get_api(&self) -> Result<&dyn KubernetesApi, ClaimError> {
         let api = self.0.config.kubernetes.as_deref();
@@ -150,7 +130,7 @@ impl Context {
         let pool = pool.and_then(|it| it.kubernetes.as_ref()).ok_or_else(|| {
             ClaimError::Refused(format!("pool {:?} has no `service_account`", claim.pool))
         })?;
-        if find_application(&claim.fact).is_some() {
+        if matches!(claim.fact, NodeFact::HasAgent(_)) {
             let pod = self.review_token(token).await?;
             require(pod.service_account == pool.service_account, || {
                 let (found, expected) = (&pod.service_account, &pool.service_account);
@@ -177,29 +157,10 @@ impl Context {
         require(is_selected(&node, pool), || {
             format!("Node {name:?} lacks a label of the pool's `node_selector`")
         })?;
-        if let NodeFact::HasLostState {
-            application,
-            admission_serial,
-        } = &claim.fact
-        {
-            let is_member = inventory.find_node(name).is_some_and(|member| {
-                member.admission_serial == *admission_serial
-                    && is_successor(application, &claim.node_uid, member)
-            });
-            require(is_member && self.is_agent_stopped(name).await, || {
-                format!("the agent of node {name:?} may still run")
-            })?;
+        match &claim.fact {
+            NodeFact::HasAgent(application) => check_address(application, &node),
+            NodeFact::Exists | NodeFact::IsDeleted => Ok(()),
         }
-        find_application(&claim.fact).map_or(Ok(()), |it| check_address(it, &node))
-    }
-
-    /// Silence is no evidence, since the agent may be paused or cut off.
-    async fn is_agent_stopped(&self, name: &str) -> bool {
-        let call = self.try_call_node(name, RegistryRequest::GetRequiredSerial);
-        matches!(
-            timeout(CHECK_TIMEOUT, call).await,
-            Ok(Err(WireError::Transport(TransportError::Unreachable(_))))
-        )
     }
 
     /// While the API server fails, the watch's last report stands. It can only make a Node `missing`.
@@ -269,22 +230,9 @@ impl Context {
                 pool: pod.pool,
                 name,
                 node_uid,
-                fact: NodeFact::HasAgent(pod.application.clone()),
+                fact: NodeFact::HasAgent(pod.application),
             };
             let entry = self.get_inventory().find_node(&claim.name).cloned();
-            if let Some(member) = &entry
-                && is_successor(&pod.application, &claim.node_uid, member)
-            {
-                let fact = NodeFact::HasLostState {
-                    application: pod.application,
-                    admission_serial: member.admission_serial,
-                };
-                let claim = NodeClaim {
-                    fact,
-                    ..claim.clone()
-                };
-                self.submit_claim(claim, pod.token.clone()).await;
-            }
             let proposal = self.gather_attestations(claim.clone(), pod.token).await?;
             // The member that has the name is about to be terminated.
             match entry.filter(|node| node.retired.is_none()) {
@@ -346,20 +294,19 @@ impl Context {
         {
             return Some(suggestion);
         }
-        self.submit_claim(suggestion.0, String::new()).await;
+        self.submit_claim(suggestion.0).await;
         None
     }
 
     /// The next comparison repeats a claim that fails.
-    async fn submit_claim(&self, claim: NodeClaim, token: String) {
+    async fn submit_claim(&self, claim: NodeClaim) {
         let node = claim.name.clone();
         let fact = match claim.fact {
             NodeFact::HasAgent(_) => "HasAgent",
             NodeFact::Exists => "Exists",
             NodeFact::IsDeleted => "IsDeleted",
-            NodeFact::HasLostState { .. } => "HasLostState",
         };
-        if let Ok(proposal) = self.gather_attestations(claim, token).await
+        if let Ok(proposal) = self.gather_attestations(claim, String::new()).await
             && let RegistryResponse::Committed { .. } = self.answer_submission(proposal).await
         {
             tracing::info!(target: "audit", node, fact, "applied the state of a Kubernetes Node");

@@ -77,7 +77,10 @@ impl Context {
         let proposal = Proposal::Charter(charter.as_bytes().to_vec());
         let has_roster = || store.get_roster().is_some();
         // A node stores its first roster when it is ready. So it was ready before if the one from its disk lists it.
-        let was_listed = has_roster() && store.is_listed();
+        // A roster from before the charter that moved the node here can list an earlier stay at this address.
+        let is_listed =
+            || store.is_listed() && !(is_pending && store.find_pending_charter().is_some());
+        let was_listed = has_roster() && is_listed();
         if !is_founder && !was_listed {
             return self.submit_proposal(proposal).await;
         }
@@ -96,7 +99,7 @@ impl Context {
             sleep(RETRY_PERIOD / 5).await;
         }
         // Even if the roster has just adopted the entry, only the answer to a proposal shows that a majority requires it.
-        let has_moved = !store.is_listed();
+        let has_moved = !is_listed();
         if has_roster()
             && (is_pending && !was_listed || store.has_pending_entry())
             && (is_pending && has_moved || self.confirm_roster(PHASE_TIMEOUT).await.is_some())

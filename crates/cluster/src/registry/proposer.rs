@@ -170,10 +170,18 @@ impl Context {
         let mut batch = self.build_batch(pending);
         let mut allows_level_4 = false;
         if (batch.proposals.iter()).any(|it| matches!(it, Proposal::Operator(_))) {
-            let is_done = |_: &str, response| Some(matches!(response, RegistryResponse::Done));
-            let answers =
-                self.gather_majority(inventory, RegistryRequest::CheckLevel4Rules, is_done);
-            allows_level_4 = !answers.await?.contains(&false);
+            // A registrar of 0.4.0 may answer before an upgraded majority.
+            let mut answer_count = 0;
+            let read_consent = |_: &str, response| {
+                answer_count += 1;
+                matches!(response, RegistryResponse::Done).then_some(())
+            };
+            let consents =
+                self.gather_majority(inventory, RegistryRequest::CheckLevel4Rules, read_consent);
+            allows_level_4 = consents.await.is_some();
+            if answer_count < count_majority(inventory.list_registrars().len()) {
+                return None;
+            }
         }
         let decide = self.run_job(JobKind::Compute, move |store| {
             let credential = store.get_credential();

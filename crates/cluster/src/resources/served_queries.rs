@@ -1,12 +1,10 @@
 //! Records each signed query in the state directory before this node answers it, so that a restart serves none again.
 //!
 //! The file is a sequence of values, each behind its length: a [`UsedQueries`], and then the later queries one by one.
-//! It is not synced, since that would delay every query. A node that may have lost a part of it refuses the queries
-//! that were signed before.
 
 use super::used_queries::{QueryKey, UsedQueries};
 use crate::state_file::{decode_state_file, encode_state_file};
-use insitu_protocol::runtime::{JobKind, Runtime, run_blocking, to_micros};
+use insitu_protocol::runtime::{JobKind, Runtime, run_blocking};
 use insitu_query::Micros;
 use insitu_trust::{Visibility, write_atomically};
 use parking_lot::Mutex;
@@ -96,8 +94,6 @@ pub(crate) async fn write_served_queries(
         return;
     };
     let file = std::sync::Arc::new(Mutex::new(file));
-    // The first write has no entries. It stores a loss, and shows the next start that nothing else is lost.
-    served.queued.notify_one();
     loop {
         served.queued.notified().await;
         let (entries, written_count) = {
@@ -139,21 +135,6 @@ impl QueryFile {
         }
     }
 
-    /// Call it at the start. A node that `has_run` before has lost its record if the file is absent, and may have lost its
-    /// end if the machine has booted since the last write.
-    pub fn add_loss(&mut self, has_run: bool, now: Micros, uptime: Option<Micros>) {
-        match self.path.metadata().and_then(|it| it.modified()) {
-            Ok(time) => {
-                let age = time.elapsed().map_or(Micros::MAX, to_micros);
-                if let Some(uptime) = uptime.filter(|&uptime| age > uptime) {
-                    self.queries.add_loss(now.saturating_sub(uptime));
-                }
-            }
-            Err(_) if has_run => self.queries.add_loss(now),
-            Err(_) => {}
-        }
-    }
-
     fn add_entries(&mut self, entries: &[Entry], now: Micros) {
         for (user, key) in entries {
             self.queries.insert(user, *key, now);
@@ -176,11 +157,9 @@ impl QueryFile {
                 Visibility::Private,
                 false,
             )
-            .inspect_err(|error| {
-                tracing::debug!(%error, "cannot save the queries that were served");
-                // That needs no space, and tells the next start of the loss.
-                std::fs::remove_file(&self.path).ok();
-            })
+            .inspect_err(
+                |error| tracing::debug!(%error, "cannot save the queries that were served"),
+            )
             .ok()
             .map(|()| 0),
         };
@@ -195,8 +174,6 @@ fn encode_value(value: &impl serde::Serialize) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use insitu_query::time::{HOUR, MINUTE};
-    use insitu_trust::REQUEST_LIFETIME;
 
     #[test]
     fn partial_entry_loses_neither_earlier_nor_later_queries() {
@@ -213,47 +190,6 @@ mod tests {
         let queries = QueryFile::load(directory.path()).queries;
         let ids = Vec::from_iter((0..6).filter(|&id| queries.contains("alice", (9, id))));
         assert_eq!(ids, [0, 1, 3, 4]);
-    }
-
-    /// Bug 418.
-    #[test]
-    fn start_refuses_only_the_queries_whose_record_may_be_lost() {
-        const NOW: Micros = 1_000 * HOUR;
-        // Whether the node has run, the age of its file in hours, and the age up to which a query is served.
-        for (has_run, file_age, max_age) in [
-            (false, None, HOUR),
-            (true, None, 0),
-            (true, Some(0), HOUR),
-            (true, Some(2), MINUTE),
-        ] {
-            let directory = tempfile::tempdir().unwrap();
-            let mut file = QueryFile::load(directory.path());
-            if let Some(hours) = file_age {
-                file.add_entries(&[], 0);
-                let time = std::time::SystemTime::now() - Duration::from_secs(hours * 3_600);
-                std::fs::File::open(&file.path)
-                    .unwrap()
-                    .set_modified(time)
-                    .unwrap();
-            }
-            let mut file = QueryFile::load(directory.path());
-            file.add_loss(
-                has_run,
-                NOW,
-                Some(if file_age == Some(0) { HOUR } else { MINUTE }),
-            );
-            file.add_entries(&[], NOW);
-            let queries = QueryFile::load(directory.path()).queries;
-            for age in [-1, 0, MINUTE - 1, MINUTE, 9 * MINUTE] {
-                let expiry = NOW - age + REQUEST_LIFETIME;
-                assert_eq!(
-                    queries.is_before_loss(expiry, NOW),
-                    age >= max_age,
-                    "{has_run}, {file_age:?}, {age}"
-                );
-                assert!(!queries.is_before_loss(expiry - HOUR, NOW - HOUR));
-            }
-        }
     }
 
     #[tokio::test(start_paused = true)]

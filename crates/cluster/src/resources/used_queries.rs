@@ -4,15 +4,11 @@
 //! until it expires, and read the answers.
 
 use insitu_query::Micros;
-use insitu_trust::REQUEST_LIFETIME;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// About 2 MB. A user must send over 100 queries a second to reach it before they expire.
 const MAX_QUERIES_PER_USER: usize = 1 << 16;
-
-/// No user has this name. Its keys stand for all queries up to their expiries, whose record may be lost.
-const ANY_USER: &str = "";
 
 /// The expiry of a signed query, and its ID.
 pub(crate) type QueryKey = (Micros, u64);
@@ -33,21 +29,6 @@ impl UsedQueries {
         self.0
             .get(user)
             .is_some_and(|queries| Some(key) <= queries.evicted_key || queries.keys.contains(&key))
-    }
-
-    /// Records that any query that was signed until `time` may have been served.
-    pub fn add_loss(&mut self, time: Micros) {
-        self.insert(
-            ANY_USER,
-            (time.saturating_add(REQUEST_LIFETIME), 0),
-            Micros::MIN,
-        );
-    }
-
-    /// Whether a query with `expiry` was signed before a loss. One after `now` comes from a clock that was set back since.
-    pub fn is_before_loss(&self, expiry: Micros, now: Micros) -> bool {
-        let mut losses = self.0.get(ANY_USER).into_iter().flat_map(|it| &it.keys);
-        losses.any(|(end, _)| (expiry..=now.saturating_add(REQUEST_LIFETIME)).contains(end))
     }
 
     /// Also removes the queries that have expired by `now`, which the signature check refuses.

@@ -73,20 +73,11 @@ pub async fn run_agent_on(
         resources: resources.clone(),
         sessions: sessions.clone(),
     };
-    let has_run = (resources.verifier.get_store()).is_some_and(|it| it.has_earlier_state());
     let query_file = resources
         .config
         .state_directory
         .as_deref()
-        .map(|directory| {
-            let (mut file, runtime) = (QueryFile::load(directory), &resources.runtime);
-            file.add_loss(
-                has_run,
-                runtime.get_time(),
-                runtime.get_boot_time().map(|it| it.1),
-            );
-            file
-        });
+        .map(QueryFile::load);
     if let Some(file) = &query_file {
         sessions.restore_used_queries(file.queries.clone());
     }

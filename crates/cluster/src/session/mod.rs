@@ -171,7 +171,7 @@ impl Session {
         let attachment = attachment.map_err(|reason| {
             Refusal::new(reason, match reason {
                 GapReason::Overloaded => "overloaded: too many queries or exports are open; `insitu queries` lists them",
-                _ => "this query has already ended, or by the client's clock was signed before this node restarted",
+                _ => "this query has already ended",
             })
         })?;
         if Arc::ptr_eq(&attachment.session, &session) {

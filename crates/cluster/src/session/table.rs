@@ -267,8 +267,6 @@ impl Sessions {
         if table
             .used_queries
             .contains(&session.user, (session.expiry, session.query.id))
-            || (table.used_queries)
-                .is_before_loss(session.expiry, session.resources.runtime.get_time())
         {
             // A running query meets this on a node that has restarted, or that it has not reached for long.
             return Err(GapReason::Unreachable);

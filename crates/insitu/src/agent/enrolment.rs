@@ -39,7 +39,7 @@ pub struct PoolNode {
 pub struct PoolConfig {
     node: PoolNode,
     pub pool: String,
-    /// `None` if the pool has been removed, or if the start could not store its settings.
+    /// `None` if the pool has been removed.
     pub settings: Option<String>,
     /// Why the last attempt to apply newer settings failed.
     pub error: Option<String>,
@@ -50,7 +50,7 @@ impl PoolConfig {
     pub fn create_config(&self, settings: &str) -> anyhow::Result<AgentFile> {
         let path = self.node.state_directory.join(AGENT_CONFIG_FILE_NAME);
         let text = self.node.build_config(settings)?;
-        if let Err(error) = write_file(&path, text.as_bytes()) {
+        if let Err(error) = store_config(&path, &text) {
             tracing::warn!(%error, "cannot store the pool's settings");
         }
         AgentFile::parse_as_file(&path, text)
@@ -90,18 +90,24 @@ impl PoolNode {
         };
         let config_path = directory.join(AGENT_CONFIG_FILE_NAME);
         // A pool that the operator has removed leaves its nodes their last settings.
-        let mut settings = inventory.find_pool(&pool).map(|pool| pool.settings.clone());
-        if let Some(text) = &settings
-            && !refresh_file(&config_path, self.build_config(text)?.as_bytes())?
-        {
-            // The agent applies them before it answers a query.
-            settings = None;
+        let settings = inventory.find_pool(&pool).map(|pool| pool.settings.clone());
+        let inventory_path = directory.join(INVENTORY_FILE_NAME);
+        let inventory_result = write_file(&inventory_path, roster.charter.as_bytes());
+        match &settings {
+            Some(text) => store_config(&config_path, &self.build_config(text)?)
+                .unwrap_or_else(|error| eprintln!("warning: {error}")),
+            // A read-only disk keeps an outdated config.
+            None => ensure!(
+                config_path.exists() && inventory_result.is_ok(),
+                "pool {pool:?} is removed, and {} may lack its last settings, since the disk is or was not writable; restore the pool, or replace this machine",
+                config_path.display()
+            ),
         }
-        // The agent also has the stored roster's inventory, and catches up.
-        refresh_file(
-            &directory.join(INVENTORY_FILE_NAME),
-            roster.charter.as_bytes(),
-        )?;
+        match inventory_result {
+            // The agent also has the stored roster's inventory, and catches up.
+            Err(error) if inventory_path.exists() => eprintln!("warning: {error}"),
+            result => result?,
+        }
         let setup = PoolSetup {
             address: self.address.to_string(),
             token_limits: self.update_token_limits(token.as_ref().ok()),
@@ -166,6 +172,10 @@ impl PoolNode {
             token_registrars.filter(|it| !registrars.contains(it)),
         ));
         let client = RegistryClient::new(credential, registrars).ok()?;
+        // After a failed write of the settings, those of the stored roster may be outdated too.
+        if !self.state_directory.join(AGENT_CONFIG_FILE_NAME).exists() {
+            return client.fetch_roster(true, WARNING_PERIOD).await.ok();
+        }
         let fetched = client.fetch_roster(false, REFRESH_TIMEOUT).await;
         if (fetched.as_ref()).is_err_and(|error| error.to_string().contains(FORMER_ISSUER_CAUSE)) {
             return None;
@@ -260,15 +270,9 @@ fn read_token(path: &Path) -> Result<JoinToken, TrustError> {
     JoinToken::parse(&text).map_err(|error| describe(&error))
 }
 
-/// Like [`write_file`], but on a full disk it keeps an earlier file, and returns false.
-fn refresh_file(path: &Path, content: &[u8]) -> Result<bool, TrustError> {
-    match write_file(path, content) {
-        Err(error) if path.exists() => {
-            eprintln!("warning: {error}");
-            Ok(false)
-        }
-        result => result.map(|()| true),
-    }
+/// If the write fails, it deletes the earlier config, which may lack an access group. That needs no space.
+fn store_config(path: &Path, text: &str) -> Result<(), TrustError> {
+    write_file(path, text.as_bytes()).inspect_err(|_| _ = std::fs::remove_file(path))
 }
 
 /// Leaves an equal file alone, so that an agent can restart on a full disk.

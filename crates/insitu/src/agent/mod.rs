@@ -55,7 +55,9 @@ pub fn run_daemon(
         .build()?;
     signal_runtime.block_on(async { signal(SignalKind::hangup()).map(drop) })?;
     drop(signal_runtime);
-    let config = &AgentFile::load(config_path)?;
+    // A pool's file is absent or outdated if its disk is not writable.
+    let config = (pool.as_ref()).and_then(|(_, it)| Some(it.create_config(it.settings.as_ref()?)));
+    let config = &config.unwrap_or_else(|| AgentFile::load(config_path))?;
     host::raise_descriptor_limit()?;
     let _pid_file = pid_file::claim_state_directory(&config.state_directory)?;
     host::hide_new_files_from_others();

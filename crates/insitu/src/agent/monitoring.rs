@@ -278,12 +278,29 @@ async fn get_metrics(State(monitor): State<Arc<Monitor>>, headers: HeaderMap) ->
     ([(header::CONTENT_TYPE, content_type)], body)
 }
 
+/// Like [`TrustStore::is_listed`], but it also accepts another name of the installed address.
+async fn is_machine_listed(trust: &TrustStore) -> bool {
+    const LOOKUP_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
+    let Some([listed, installed]) = trust.find_own_addresses() else {
+        return false;
+    };
+    let compare_addresses = async {
+        let installed = Vec::from_iter(tokio::net::lookup_host(&installed).await.ok()?);
+        (tokio::net::lookup_host(&listed).await.ok()?).find(|it| installed.contains(it))
+    };
+    listed == installed
+        || matches!(
+            tokio::time::timeout(LOOKUP_TIMEOUT, compare_addresses).await,
+            Ok(Some(_))
+        )
+}
+
 /// Succeeds once every later `complete` result lists this node.
 async fn get_readiness(State(monitor): State<Arc<Monitor>>) -> (StatusCode, &'static str) {
     let status = &monitor.agent;
     let is_admitted = status.admitted.is_cancelled() && status.refusal.get().is_none();
     match is_admitted && status.joined.is_cancelled() && monitor.trust.is_inventory_confirmed() {
-        true if !monitor.trust.is_listed() => (
+        true if !is_machine_listed(&monitor.trust).await => (
             StatusCode::SERVICE_UNAVAILABLE,
             "the inventory does not list this machine\n",
         ),

@@ -13,8 +13,8 @@ const FILE_NAME: &str = "pid";
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Writes this process's ID. The lock lasts as long as the returned file. Returns `None` if the file cannot be
-/// written: the state directory holds nothing that an agent needs in order to answer.
+/// Writes this process's ID. The lock lasts as long as the returned file. If the PID cannot be written, it only
+/// locks the directory, for [`is_unclaimed`]: that holds nothing that an agent needs in order to answer.
 pub fn claim_state_directory(state_directory: &Path) -> anyhow::Result<Option<File>> {
     match write_pid_file(state_directory) {
         Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
@@ -23,7 +23,8 @@ pub fn claim_state_directory(state_directory: &Path) -> anyhow::Result<Option<Fi
                 state_directory.display()
             )
         }
-        result => Ok(result.ok()),
+        Err(_) => Ok((File::open(state_directory).ok()).filter(|it| it.try_lock_shared().is_ok())),
+        Ok(file) => Ok(Some(file)),
     }
 }
 
@@ -70,11 +71,14 @@ pub fn find_running_agent(state_directory: &Path) -> Option<Pid> {
     Pid::from_raw(std::io::read_to_string(file).ok()?.trim().parse().ok()?)
 }
 
-/// Whether it is certain that no agent runs with `state_directory`. One that cannot write there holds no lock.
+/// Whether it is certain that no agent runs with `state_directory`.
 pub fn is_unclaimed(state_directory: &Path) -> bool {
     let path = state_directory.join(FILE_NAME);
     let file = File::options().read(true).write(true).open(path);
-    file.is_ok_and(|file| {
-        file.try_lock_shared().is_ok() && file.metadata().is_ok_and(|it| it.len() > 0)
-    })
+    let is_directory_locked = File::open(state_directory)
+        .is_ok_and(|it| matches!(it.try_lock(), Err(TryLockError::WouldBlock)));
+    !is_directory_locked
+        && file.is_ok_and(|file| {
+            file.try_lock_shared().is_ok() && file.metadata().is_ok_and(|it| it.len() > 0)
+        })
 }

@@ -16,6 +16,7 @@ use insitu_trust::{
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
+use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 /// How long a node may take to show that it runs.
@@ -74,14 +75,22 @@ pub async fn leave_pool(state_directory: &Path) -> anyhow::Result<ExitStatus> {
     Ok(ExitStatus::Complete)
 }
 
-/// Whether the member's agent answers, while no agent has `state_directory`.
+/// Whether the member's agent answers or is paused, while no agent has `state_directory`.
 async fn is_disk_copy(client: &RegistryClient, node: &Node, state_directory: &Path) -> bool {
     if !is_unclaimed(state_directory) {
         return false;
     }
     let request = RegistryRequest::GetRequiredSerial;
     let call = send_registry_request(&client.network, (&node.name, &node.address), &request);
-    matches!(timeout(ANSWER_TIMEOUT, call).await, Ok(Ok(_))) && is_unclaimed(state_directory)
+    let is_running = match timeout(ANSWER_TIMEOUT, call).await {
+        Ok(result) => result.is_ok(),
+        // The kernel accepts connections for a paused agent. A machine may have no route to its own public address.
+        Err(_) => matches!(
+            timeout(ANSWER_TIMEOUT, TcpStream::connect(&node.address)).await,
+            Ok(Ok(_))
+        ),
+    };
+    is_running && is_unclaimed(state_directory)
 }
 
 fn is_ephemeral(inventory: &Inventory, pool: &str) -> bool {
@@ -137,15 +146,23 @@ pub async fn reconcile_pool(
     let roster = client.fetch_roster(true, REGISTRAR_TIMEOUT).await?;
     let inventory = &roster.inventory;
     let now = get_current_time();
-    // A machine that has left is still listed while it shuts down. After that, one with a retired name is a new one.
-    for node in inventory
-        .nodes
-        .iter()
-        .filter(|it| it.retired.is_some_and(|end| end <= now))
-    {
-        if names.remove(&node.name) {
-            names.insert(format_reused_name(&node.name));
-        }
+    // A machine that has left is still listed while it shuts down. After that, one with a retired name is a new one,
+    // unless the retired agent still answers. A new machine gets no certificate for that name.
+    let is_retired =
+        |node: &&Node| node.retired.is_some_and(|end| end <= now) && names.contains(&node.name);
+    let find_reused_name = async |node: &Node| {
+        let call = (client.network).exchange_inventory(&node.name, &node.address, None);
+        let is_running = matches!(timeout(ANSWER_TIMEOUT, call).await, Ok(Ok(_)));
+        (!is_running).then(|| node.name.clone())
+    };
+    let reused_names: Vec<_> = futures::stream::iter(inventory.nodes.iter().filter(is_retired))
+        .map(find_reused_name)
+        .buffered(MAX_CONCURRENT_CONNECTIONS)
+        .collect()
+        .await;
+    for name in reused_names.iter().flatten() {
+        names.remove(name);
+        names.insert(format_reused_name(name));
     }
     let is_unlisted = |node: &&Node| {
         node.enrolment.as_ref().is_some_and(|it| it.pool == pool) && !names.contains(&node.name)

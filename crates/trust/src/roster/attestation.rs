@@ -29,11 +29,6 @@ pub enum NodeFact {
     HasAgent(Application),
     Exists,
     IsDeleted,
-    /// Like `HasAgent`, with another key than that of the member with `admission_serial`, at whose address no agent runs.
-    HasLostState {
-        application: Application,
-        admission_serial: u64,
-    },
 }
 
 /// An [`Applicant`] and the [`Node::admission_serial`] of its entry or its termination, signed with its own key.
@@ -136,20 +131,7 @@ impl Draft<'_> {
             {
                 Ok(vec![self.build_removal(index, self.time, false)])
             }
-            (
-                NodeFact::HasLostState {
-                    admission_serial, ..
-                },
-                Some((index, node)),
-            ) if node.retired.is_none()
-                && node.get_node_uid() == Some(&claim.node_uid)
-                && node.admission_serial == *admission_serial =>
-            {
-                Ok(vec![self.build_removal(index, self.time, false)])
-            }
-            (NodeFact::Exists | NodeFact::IsDeleted | NodeFact::HasLostState { .. }, _) => {
-                Ok(Vec::new())
-            }
+            (NodeFact::Exists | NodeFact::IsDeleted, _) => Ok(Vec::new()),
         }
     }
 
@@ -171,7 +153,7 @@ impl Draft<'_> {
                     || node.get_key().is_some_and(|key| *key != applicant.key) =>
             {
                 refuse(format!(
-                    "node {name:?} is a member with another key; stop its agent, or if the Node has lost its state directory and has another address, delete the Node and restart its kubelet"
+                    "node {name:?} is a member with another key; if its state directory is lost, delete the Node and restart its kubelet"
                 ))
             }
             _ => Ok((applicant, serial)),

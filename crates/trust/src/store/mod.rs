@@ -46,7 +46,6 @@ pub struct TrustStore {
     /// See [`Verifier::is_inventory_confirmed`].
     is_confirmed: AtomicBool,
     is_alone_without_state: bool,
-    has_earlier_state: bool,
     /// The state directory is a restored backup, so only a confirmed peer or the operator confirms its inventory.
     is_restored: bool,
     /// See [`TrustStore::has_caught_up`].
@@ -103,7 +102,6 @@ impl TrustStore {
             let identity = &credential.identity;
             identity.issuer.is_some() || adopted.inventory.find_node(&identity.name).is_some()
         });
-        let has_earlier_state = adopted.is_some();
         let is_alone_without_state = adopted.is_none()
             && installed.inventory.registry.is_none()
             && installed.inventory.list_active_nodes().count() == 1;
@@ -127,7 +125,6 @@ impl TrustStore {
             installed: installed.inventory.clone(),
             is_confirmed: is_confirmed.into(),
             is_alone_without_state,
-            has_earlier_state,
             is_restored,
             has_caught_up: false.into(),
             has_unconfirmed_peer: false.into(),
@@ -145,11 +142,6 @@ impl TrustStore {
             store.adopt_inventory(roster.charter.clone()).ok();
         }
         Ok(store)
-    }
-
-    /// Whether an earlier run of this node has stored its inventory.
-    pub fn has_earlier_state(&self) -> bool {
-        self.has_earlier_state
     }
 
     /// Call it once this node reaches the network of the fleet, where any node with stored state would have informed it.

@@ -105,11 +105,16 @@ impl TrustStore {
 
     /// Whether the current inventory leads queries to this machine.
     pub fn is_listed(&self) -> bool {
+        (self.find_own_addresses()).is_some_and(|[listed, installed]| listed == installed)
+    }
+
+    /// This node's address in the current inventory and in the installed one. `None` unless it is an active member.
+    pub fn find_own_addresses(&self) -> Option<[String; 2]> {
         let inventory = self.get_inventory();
         let MemberState::Active(_, node) = self.get_own_state(&inventory) else {
-            return false;
+            return None;
         };
-        (self.installed.find_node(&node.name)).is_some_and(|it| it.address == node.address)
+        Some([node, self.installed.find_node(&node.name)?].map(|it| it.address.clone()))
     }
 
     /// Whether the roster has another address or other labels for this fixed node than a charter that it has yet to adopt.
@@ -276,10 +281,10 @@ impl TrustStore {
         self.store_credential()
     }
 
-    /// Writes the credential of a pool's node, unless the file has it.
+    /// Writes the credential of a pool's node, unless the file has it or has been deleted, as for an image.
     pub(super) fn store_credential(&self) -> Result<(), TrustError> {
         let (path, pem) = (&self.paths.credential, self.get_credential().to_pem());
-        match std::fs::read(path).is_ok_and(|bytes| bytes == pem.as_bytes()) {
+        match !path.exists() || std::fs::read(path).is_ok_and(|bytes| bytes == pem.as_bytes()) {
             true => Ok(()),
             false => write_atomically(path, pem.as_bytes(), Visibility::Private, true),
         }
