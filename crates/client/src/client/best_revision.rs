@@ -11,6 +11,10 @@ use std::collections::HashMap;
 pub(super) struct BestRevision(Vec<Record>);
 
 impl BestRevision {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Returns the revision of `records`, or the kept one in place of a final one that covers less.
     pub fn choose_revision(&mut self, records: Vec<Record>) -> Vec<Record> {
         let Some(Record::Summary(summary)) = records.last() else {

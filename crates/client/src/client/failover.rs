@@ -20,7 +20,8 @@ use insitu_protocol::timeouts::{
 };
 use insitu_protocol::watch::Signal;
 use insitu_protocol::{
-    ClientHedge, FileOwner, FileSharing, Hello, Query, WireError, encode, get_required_level,
+    ClientHedge, FileOwner, FileSharing, Hello, Losses, Query, WireError, encode,
+    get_required_level,
 };
 use insitu_query::Micros;
 use insitu_query::time::SECOND;
@@ -216,6 +217,7 @@ impl Failover {
             Event::Saturated => {
                 self.decline_count += 1;
                 let attempt = self.race.attempts.remove(index).key;
+                self.prefer_unreached_nodes(&attempt.buffered.lost);
                 let retry_index = self.candidates.len().min(CANDIDATES_BEFORE_RETRY);
                 self.candidates
                     .insert(retry_index, attempt.coordinator_index);
@@ -276,6 +278,19 @@ impl Failover {
             }
         }
         Ok(Vec::new())
+    }
+
+    /// Moves the nodes that a declining coordinator has lost to the front. The others share its side of a partition.
+    fn prefer_unreached_nodes(&mut self, losses: &Losses) {
+        let Some(inventory) = &self.client.inventory else {
+            return;
+        };
+        let nodes = (losses.nodes.iter())
+            .filter_map(|loss| inventory.content.nodes.get(loss.node as usize));
+        let names: HashSet<&str> = nodes.map(|node| node.name.as_str()).collect();
+        let is_reached =
+            |&index: &usize| !names.contains(self.client.coordinators[index].0.as_str());
+        self.candidates.make_contiguous().sort_by_key(is_reached);
     }
 
     /// Fails if coordinators answer polls long after the query should have ended. An export has no deadline, and is
@@ -387,8 +402,8 @@ impl Failover {
                     .collect(),
                 elapsed: to_micros(self.started.elapsed()),
                 may_decline: !self.candidates.is_empty()
-                    && self.race.attempts.is_empty()
-                    && self.failed_coordinators.is_empty()
+                    && (self.decline_count == 0
+                        || (self.race.attempts.is_empty() && self.failed_coordinators.is_empty()))
                     && self.decline_count < MAX_DECLINES,
                 may_repeat: !self.has_repeated,
                 accepts_compact_coverage: true,

@@ -51,6 +51,11 @@ impl ReturnedRecords {
         }
     }
 
+    /// Whether the user has a revision or a part of the result.
+    pub fn has_records(&self) -> bool {
+        self.resume.is_some() || !self.best_revision.is_empty()
+    }
+
     /// Notes those of the `matches` before the cursor that the user lacks.
     pub fn check_preceding_matches(&self, matches: Vec<[u8; 8]>, buffered: &mut BufferedRecords) {
         let fingerprints = matches.into_iter().map(u64::from_le_bytes);

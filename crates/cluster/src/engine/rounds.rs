@@ -10,7 +10,7 @@ use crate::operators::probe::Probe;
 use bytes::Bytes;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_protocol::{
-    Block, CallMode, FileReport, NodeIndex, Target, Task, ToClient, Value, encode,
+    Block, CallMode, FileReport, Loss, Losses, NodeIndex, Target, Task, ToClient, Value, encode,
 };
 use parking_lot::Mutex;
 
@@ -101,6 +101,21 @@ impl Pass<'_> {
             && 2 * unanswered.iter().filter(is_unreached).count() > active_count.count()
             && !self.context.is_due()
         {
+            // The client tries these first.
+            let build_loss = |&node| Loss {
+                node,
+                reason: self.get_gap_reason(node),
+                round: None,
+            };
+            let losses = Losses {
+                nodes: unanswered
+                    .iter()
+                    .filter(is_unreached)
+                    .map(build_loss)
+                    .collect(),
+                ..Losses::default()
+            };
+            self.context.send(ToClient::Lost(losses)).await;
             self.context.send(ToClient::Saturated).await;
             // The client closes its channel, which drops this future.
             self.context.wait_until_overdue().await;

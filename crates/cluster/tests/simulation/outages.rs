@@ -2,10 +2,14 @@
 
 use crate::checker::check_answer;
 use crate::fleet::*;
-use crate::network::LinkFault;
-use crate::revisions::{run_with_revisions, with_revisions};
+use crate::network::{CLIENT, LinkFault};
+use crate::revisions::{read_revisions, run_with_revisions, with_revisions};
+use crate::routes::FixedInventory;
 use futures::future::join;
 use insitu_model::record::{Record, Status};
+use insitu_query::time::SECOND;
+use insitu_trust::Verifier;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -38,6 +42,51 @@ fn client_leaves_a_coordinator_that_reaches_a_minority() {
                 assert_eq!(lost_nodes, [0, 1], "{fault:?}");
             });
         }
+    }
+}
+
+#[test]
+fn client_skips_the_coordinators_that_a_minority_reaches() {
+    for seed in 0..60 {
+        simulate(async {
+            let fleet = Fleet::start(seed, 21, 50).await;
+            partition_fleet(&fleet, 10, LinkFault::RejectConnections);
+            let inventory = Arc::new(FixedInventory(fleet.nodes[0].trust.get_inventory()));
+            let client = fleet.create_client("alice", [0]).with_inventory(inventory);
+            let answer = read_answer(client.run(build_search_request("error", Some(5))))
+                .await
+                .unwrap();
+            assert_eq!(answer.list_losses().len(), 10, "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn outage_after_a_revision_ends_with_a_final_one() {
+    for (is_healed, expected_status) in [(true, Status::Complete), (false, Status::Truncated)] {
+        simulate(async {
+            let fleet = Fleet::start(1, NODE_COUNT, 200).await;
+            let mut request = with_revisions(build_traces_request(FLAGSHIP));
+            request.options.stall_timeout = Some(30 * SECOND);
+            fleet.set_fault(4, Fault::Pause, true);
+            let response = fleet.create_client("alice", [0]).run(request.clone());
+            let inject_outage = async {
+                sleep(Duration::from_secs(1)).await;
+                (fleet.switch).set_link_fault(CLIENT, 0, Some(LinkFault::RejectConnections));
+                fleet.set_fault(0, Fault::Crash, true);
+                sleep(Duration::from_secs(2)).await;
+                fleet.set_fault(4, Fault::Pause, false);
+                fleet.set_fault(0, Fault::Crash, false);
+                if is_healed {
+                    fleet.switch.set_link_fault(CLIENT, 0, None);
+                }
+            };
+            let (revisions, ()) =
+                join(read_revisions(&fleet, &request, response), inject_outage).await;
+            let [first, last] = [&revisions[0], revisions.last().unwrap()].map(|it| &it.summary);
+            assert_eq!(last.status, expected_status);
+            assert!(last.count.certain >= first.count.certain && first.count.certain > 0);
+        });
     }
 }
 

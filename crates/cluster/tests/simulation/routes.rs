@@ -364,7 +364,7 @@ fn replaced_relays_and_gateways_have_permits() {
 }
 
 /// A client's inventory that never changes.
-struct FixedInventory(Arc<Inventory>);
+pub struct FixedInventory(pub Arc<Inventory>);
 
 impl ClientInventory for FixedInventory {
     fn get_inventory(&self) -> Arc<Inventory> {

@@ -23,14 +23,14 @@ pub(super) struct Outage {
 
 impl Failover {
     /// Call when no coordinator is left after `error`. Returns whether to try them all again. Fails with `error` unless
-    /// the user has a part of the result, which otherwise gets its summary.
+    /// the user has a revision or a part of the result, which otherwise gets its summary.
     pub(super) async fn wait_out_outage(
         &mut self,
         error: ClientError,
         output: &BatchSender,
     ) -> Result<bool, ClientError> {
         // A follower repeats its poll. An agent that is starting may reject the query.
-        if self.returned_records.resume.is_none()
+        if !self.returned_records.has_records()
             || self.request.options.follow.is_some()
             || !(error.is_outage() || self.outage.is_some())
         {
@@ -99,7 +99,7 @@ impl Failover {
         }
     }
 
-    /// The final summary, which claims no range of any node.
+    /// The best revision as the final one, or else a final summary that claims no range of any node.
     fn summarize_outage(&mut self, error: &ClientError) -> Vec<Record> {
         let mut window = self.request.window;
         window.until = window.until.min(self.client.runtime.get_time());
