@@ -14,7 +14,7 @@ Only the last was built.
 **Apache's layout** is also that of gunicorn and Tomcat, which date the end. Such a line has both readings, unless its duration has nginx's three decimals. The join has only the events of its
 steps, so it cannot choose, and the match is `possible`. A timeline takes the reading that gives the shorter trace.
 
-**Containers.** The runtime's time is the request's end, unless the writer buffers. A line of Envoy or nginx shows when its request ended, so it takes its own time if the runtime's is over 10 ms later.
+**Containers.** The runtime's time is the request's end, unless the writer buffers. A line of Envoy or nginx shows when its request ended, so it takes that time if the runtime's is over 10 ms later. Envoy's line first took its own timestamp, the start, which put a long timeout outside a short window.
 Always taking it would cost each unbuffered line its exact end.
 
 **Older releases.** The bits lie above a tuple's steps, and after an outline's frame, where 0.4.0 ignores them.

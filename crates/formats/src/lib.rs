@@ -78,6 +78,7 @@ pub use structured::json_scanner::{Scalar, Scanner};
 pub use tables::times::SHARED_ABBREVIATIONS;
 pub use time::clock::{MAX_DAYS_BACK, ReadState, YearStart};
 pub use time::journal_queue::JournalQueue;
+pub use time::request_start::{is_in_brackets, is_request_start};
 pub use time::request_timing::{Dating, RequestTiming};
 pub use time::resolution::{Resolution, TimeBounds};
 pub use time::suffix::find_abbreviation_offset;

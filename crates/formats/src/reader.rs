@@ -470,7 +470,7 @@ fn emit_event(
     let (canonical, mut fields, mut skeleton) = (&record.canonical, record.get_fields(), skeleton);
     if record.envelope.is_some()
         && (record.format == LineFormat::Access || canonical.level.is_none())
-        && let Some(buffered) = find_buffered_time(record, clock, time)
+        && let Some(buffered) = find_buffered_time(record, location.raw, clock, time)
     {
         ((time, resolution, fields), skeleton) = (buffered, None);
     }

@@ -7,6 +7,7 @@ mod forms;
 pub mod journal_queue;
 pub mod layout;
 mod repeated_hour;
+pub mod request_start;
 pub mod request_timing;
 pub mod resolution;
 pub mod review;

@@ -8,6 +8,17 @@ pub struct LoggerUnit {
     pub integer_unit: Option<f64>,
 }
 
+impl LoggerUnit {
+    /// The regex for the fraction that the logger writes, if it writes one.
+    pub fn get_fraction_regex(&self) -> Option<&'static str> {
+        self.integer_unit.map(|_| match self.name {
+            // Applications log fractional milliseconds under these names. nginx always has three decimals.
+            "rt" | "request_time" => r"\.[0-9]{3}(?:[^0-9]|$)",
+            _ => r"\.",
+        })
+    }
+}
+
 const fn create_logger_unit(
     name: &'static str,
     unit: f64,

@@ -1,6 +1,6 @@
 //! Timestamps: their forms, and the year, zone and resolution that they leave out.
 
-use crate::support::{MODIFIED, get_field, make_config, read, read_one, read_with};
+use crate::support::{MODIFIED, get_field, make_config, parse_time, read, read_one, read_with};
 use insitu_formats::{FormatConfig, Resolution, TimeSource};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -198,4 +198,33 @@ fn a_trimmed_fraction_keeps_the_previous_resolution() {
             Second
         ]
     );
+}
+
+#[test]
+fn a_buffered_access_line_has_the_time_of_its_requests_end() {
+    for (line, expected_time) in [
+        (
+            r#"[2024-03-05T10:00:00.000Z] "GET / HTTP/2" 504 UT 0 24 300000 - "-" "curl" "-" "shop" "10.0.2.1:80""#,
+            "2024-03-05T10:05:00.001Z",
+        ),
+        (
+            r#"{"start_time":"2024-03-05T10:00:00.000Z","response_code":504,"response_flags":"-","duration":300000}"#,
+            "2024-03-05T10:05:00.001Z",
+        ),
+        (
+            r#"10.0.0.7 - - [05/Mar/2024:10:05:00 +0000] "GET / HTTP/1.1" 200 12 "-" "curl" duration_ms=2000"#,
+            "2024-03-05T10:05:00Z",
+        ),
+        (
+            r#"{"time":"2024-03-05T10:05:08.000Z","start_time":"2024-03-05T09:35:00.000Z","status":502,"duration_ms":35}"#,
+            "2024-03-05T10:05:08Z",
+        ),
+        (
+            r#"{"event":"report served","start_time":"2024-03-05T09:35:00.000Z","status":502,"duration_ms":35}"#,
+            "2024-03-05T10:05:08Z",
+        ),
+    ] {
+        let event = read_one(&format!("2024-03-05T10:05:08.000000000Z stdout F {line}"));
+        assert_eq!(event.time, parse_time(expected_time), "{line}");
+    }
 }

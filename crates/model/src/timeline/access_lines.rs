@@ -1,8 +1,8 @@
 //! What a line that reports a whole request says of its outcome, and of the instant that its timestamp stands for.
 
 use super::OutlineEvent;
-use super::logged_duration::{find_duration_field, is_in_brackets};
-use insitu_formats::{Event, Field, LineFormat, Role};
+use super::logged_duration::find_duration_field;
+use insitu_formats::{Event, Field, LineFormat, Role, is_in_brackets};
 use insitu_query::{Dating, Micros, RequestTiming, Resolution};
 
 /// The names of the status of an HTTP response.

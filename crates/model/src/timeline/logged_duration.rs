@@ -1,7 +1,7 @@
 //! The duration that an event states, such as a request's response time.
 
 use super::proxies::is_proxy_event;
-use insitu_formats::{Event, Field, LineFormat, Role};
+use insitu_formats::{Event, Field, LineFormat, Role, is_request_start};
 use insitu_query::Micros;
 use insitu_query::duration::{find_logger_unit, get_unit_length, parse_logged_nanoseconds};
 use insitu_query::number::{CommaMeaning, Number};
@@ -112,12 +112,10 @@ pub(super) fn find_duration_field<'a>(
     let (length, field) =
         (lengths.max_by_key(get_rank)).or_else(|| Some((read_message(event.message)?, None)))?;
     let name = get_name(field);
-    // The access logs that have this column, Envoy's and HAProxy's, have the time of the request's arrival in brackets.
-    // A syslog header before it has the time of the request's end.
-    let is_proxy_column = event.format == LineFormat::Access && name == b"duration_ms";
+    let may_be_proxy_column = event.format == LineFormat::Access && name == b"duration_ms";
     let is_start_time = |field: Field<'_>| {
         field.name.starts_with(b"start")
-            || is_proxy_column && is_in_brackets(event.raw, field.value)
+            || may_be_proxy_column && is_request_start(event.raw, event.fields(), field)
     };
     let time_field = event.fields().find(|field| field.role == Role::Time);
     let duration = LoggedDuration {
@@ -169,10 +167,6 @@ fn read_duration(event: &Event<'_>, field: Field<'_>) -> Option<Micros> {
     };
     let unit = (row.integer_unit.filter(|_| !field.value.contains(&b'.'))).unwrap_or(row.unit);
     read_value(field.value, Some(unit / 1e3)).filter(|_| !event.fields().any(states_unit))
-}
-
-pub(super) fn is_in_brackets(line: &[u8], value: &[u8]) -> bool {
-    memchr::memmem::find_iter(line, value).any(|start| line[..start].ends_with(b"["))
 }
 
 fn read_field(name: &[u8], value: &[u8]) -> Option<Micros> {

@@ -257,6 +257,25 @@ fn a_proxys_request_has_one_start_under_any_header() {
     }
 }
 
+#[test]
+fn only_a_duration_column_dates_a_line_at_its_start() {
+    let format = Arc::new(Format::new(&FormatConfig::default()).unwrap());
+    let apache = r#"10.0.0.7 - - [01/Oct/2026:10:00:02 +0000] "GET / HTTP/1.1" 200 12 "-" "curl""#;
+    let envoy = r#"[2026-10-01T10:00:00.505Z] "GET /?duration_ms=5 HTTP/2" 204 - 154 0 2000 100 "-" "curl" "-" "shop" "10.0.2.1:80""#;
+    for (line, expected) in [(apache, false), (envoy, true)] {
+        for pair in ["duration_ms=2000", r#"duration_ms="2000""#] {
+            let text = format!("{line} {pair}");
+            let mut datings = Vec::new();
+            let mut reader = EventReader::new(format.clone(), 0, ReadState::default());
+            reader.read(text.as_bytes(), true, |event| {
+                datings.push(find_logged_duration(event).map(|duration| duration.starts_at_event));
+                ControlFlow::Continue(())
+            });
+            assert_eq!(datings, [Some(expected)], "{text}");
+        }
+    }
+}
+
 /// Both measurements are right for a clock that is 100.5 ms ahead.
 #[test]
 #[should_panic(expected = "the order depends on the measurement")]

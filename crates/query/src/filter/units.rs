@@ -52,10 +52,10 @@ fn build_positive_filter(name: String) -> Filter {
 pub(crate) fn build_logger_unit_filter(name: &str) -> Option<(f64, Filter)> {
     let row = find_logger_unit(name.as_bytes())?;
     let aliases = Filter::Or(list_unit_names(name).map(build_positive_filter).into());
-    let has_fraction = row.integer_unit.map(|_| {
+    let has_fraction = row.get_fraction_regex().map(|regex| {
         Filter::Predicate(Predicate {
             target: Target::Named(name.to_owned()),
-            test: Test::Regex(LazyRegex::parse(r"\.", false).expect("the regex is valid")),
+            test: Test::Regex(LazyRegex::parse(regex, false).expect("the regex is valid")),
         })
     });
     let conditions = [Filter::Not(Box::new(aliases))]

@@ -291,3 +291,17 @@ fn required_literals_come_longest_first_and_skip_what_the_source_supplies() {
     );
     assert!(get_literals("timeout or level:error").is_empty());
 }
+
+#[test]
+fn request_time_is_in_seconds_only_with_three_decimals() {
+    let filter = parse_filter("request_time>1s").unwrap();
+    for (value, expected) in [
+        ("2.000", true),
+        ("20", false),
+        ("20.5", false),
+        ("20.51234", false),
+    ] {
+        let line = format!("level=info msg=served request_time={value}");
+        assert_eq!(evaluate(&filter, &line), expected, "{line}");
+    }
+}
