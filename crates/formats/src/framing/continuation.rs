@@ -195,6 +195,8 @@ pub struct MultilineState {
     /// The event is a warning, an error or an exception.
     is_failure: bool,
     trace_phase: TracePhase,
+    /// The last traceback started on the first line, so it is part of the message.
+    has_traceback_in_message: bool,
     follows_blank_line: bool,
     traceback: Option<PrefixedTraceback>,
     repeated_header: Option<RepeatedHeader>,
@@ -290,9 +292,9 @@ impl Classifier {
             trial.begin_event(decode_text(head.bytes, head.has_color, arena))
         });
         let text = decode_text(line.bytes, line.has_color, arena);
-        ((state.traceback.as_mut()).is_some_and(|traceback| traceback.is_continued_by(text))
-            || trial.continues_repeated_header(state, text))
-            && trial.has_time_of_record(&state.head, text)
+        trial.continues_traceback(state, text)
+            || trial.continues_repeated_header(state, text)
+                && trial.has_time_of_record(&state.head, text)
     }
 
     /// Whether the container output `line` continues the event from `head` to `last`.
@@ -329,9 +331,20 @@ impl Classifier {
         if is_within(head, MAX_WRITE_DURATION)
             || is_within(head, MAX_STALLED_WRITE_DURATION) && is_inside_record()
         {
+            // A wrapper's whole seconds show no burst, so only an exception and its message may precede the frames.
+            let has_whole_seconds = trial.file.wrapper.is_some()
+                && time.is_some_and(|time| time.resolution.as_micros() > MAX_BURST_DURATION);
+            let has_other_output = |state: &MultilineState| {
+                !state.has_exception && !state.has_trace()
+                    || state.tentative_text_count > 1
+                        && !state.has_frame
+                        && stack_trace::has_exception_name(text)
+            };
             match trial.classify_line(state, text) {
                 Membership::Tentative
-                    if state.tentative_text_count > 0 && !is_within(head, MAX_BURST_DURATION) =>
+                    if state.tentative_text_count > 0
+                        && (!is_within(head, MAX_BURST_DURATION)
+                            || has_whole_seconds && has_other_output(state)) =>
                 {
                     Membership::Unrelated
                 }
@@ -622,6 +635,7 @@ impl<'a> Trial<'a> {
                 u8::from(is_crash && crash::has_second_line(head))
             },
             trace_phase: TracePhase::Absent.advance(head),
+            has_traceback_in_message: head.ends_with(TRACEBACK.as_bytes()),
             follows_blank_line: false,
             traceback: PrefixedTraceback::open(head, head, rules),
             repeated_header: None,
@@ -672,6 +686,7 @@ impl<'a> Trial<'a> {
         let membership = self.classify_by_form(state, line);
         if membership != Membership::Unrelated {
             state.trace_phase = state.trace_phase.advance(line);
+            state.has_traceback_in_message &= !trace_extent::is_traceback_start(line);
             state.follows_blank_line = line.is_empty();
         }
         membership
@@ -703,7 +718,9 @@ impl<'a> Trial<'a> {
                     && stack_trace::find_type_name(head) == stack_trace::find_type_name(line)
             }
             // A message that has a stack trace ends with its line break, and the logger may add its own.
-            _ if state.follows_blank_line && is_record() => false,
+            _ if (state.follows_blank_line || state.has_traceback_in_message) && is_record() => {
+                false
+            }
             phase => phase.is_ended_by(line),
         }
     }
@@ -906,14 +923,28 @@ impl<'a> Trial<'a> {
 
     /// Whether the time in the header of `line` allows it to be part of the record that starts with `head`.
     fn has_time_of_record(&self, head: &[u8], line: &[u8]) -> bool {
-        let [earlier, later] =
-            [head, line].map(|text| Some(Header::parse_time(text, self.file.header_rules)?.0));
         let limit = if prefixed::starts_exception(line) || line.ends_with(TRACEBACK.as_bytes()) {
             MAX_WRITE_DURATION
         } else {
             MAX_STALLED_WRITE_DURATION
         };
+        self.has_time_within(head, line, limit)
+    }
+
+    fn has_time_within(&self, head: &[u8], line: &[u8], limit: Micros) -> bool {
+        let [earlier, later] =
+            [head, line].map(|text| Some(Header::parse_time(text, self.file.header_rules)?.0));
         is_written_within(earlier, later, limit)
+    }
+
+    /// Whether `line` continues the event's prefixed traceback. After its exception, a pause is no stall inside it.
+    fn continues_traceback(&self, state: &mut MultilineState, line: &[u8]) -> bool {
+        state.traceback.as_mut().is_some_and(|traceback| {
+            (!traceback.has_exception()
+                || self.has_time_within(&state.head, line, MAX_WRITE_DURATION))
+                && traceback.is_continued_by(line)
+                && self.has_time_of_record(&state.head, line)
+        })
     }
 
     fn continues_event(&mut self, state: &mut MultilineState, line: &[u8]) -> bool {
@@ -926,12 +957,7 @@ impl<'a> Trial<'a> {
             state.awaits_second_line = false;
             return true;
         }
-        if state
-            .traceback
-            .as_mut()
-            .is_some_and(|traceback| traceback.is_continued_by(line))
-            && self.has_time_of_record(&state.head, line)
-        {
+        if self.continues_traceback(state, line) {
             return true;
         }
         if let Some(traceback) = PrefixedTraceback::open(&state.head, line, self.file.header_rules)

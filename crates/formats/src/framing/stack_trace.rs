@@ -161,20 +161,40 @@ fn have_same_form(left: &[u8], right: &[u8]) -> bool {
     (left.iter().zip(right)).all(|(a, b)| a == b || a.is_ascii_hexdigit() && b.is_ascii_hexdigit())
 }
 
+/// The rest of `line` after `prefix`, whose digits in `time_range` may differ.
+fn strip_prefix_with_any_time<'a>(
+    line: &'a [u8],
+    prefix: &[u8],
+    time_range: &Range<usize>,
+) -> Option<&'a [u8]> {
+    let (start, rest) = line.split_at_checked(prefix.len())?;
+    let has_prefix = have_same_form(start, prefix)
+        && (0..start.len())
+            .all(|index| start[index] == prefix[index] || time_range.contains(&index));
+    has_prefix.then_some(rest)
+}
+
 /// A traceback whose every line repeats the logger's prefix.
 #[derive(Clone)]
 pub struct PrefixedTraceback {
     prefix: Vec<u8>,
     /// The bytes of `prefix` that may differ on each line.
     time_range: Range<usize>,
+    /// A record precedes the traceback, and a logger's timestamp is in `prefix`.
+    has_record: bool,
+    /// A frame had `prefix`. A logger whose message is a traceback puts it before the first line alone.
+    has_frame: bool,
     /// The exception line, which is not indented, has been seen.
     has_exception: bool,
     /// The last unindented line ends in a colon, as those between chained exceptions do.
     announces_traceback: bool,
+    /// Another traceback has started with `prefix`, and the later lines are that one's.
+    has_ended: bool,
 }
 
 impl PrefixedTraceback {
-    /// Starts a traceback if `line` opens one with the process and logger of `head`. The caller compares their times.
+    /// Starts a traceback if `line` opens one with the time, process and logger of `head`. The time may differ if `head` has
+    /// the same prefix before a warning or an error, since the prefix is then a wrapper's. The caller limits the difference.
     pub fn open(head: &[u8], line: &[u8], rules: HeaderRules) -> Option<PrefixedTraceback> {
         let prefix = line
             .strip_suffix(TRACEBACK.as_bytes())?
@@ -182,43 +202,53 @@ impl PrefixedTraceback {
         // The traceback may have another level, and lack the request context in brackets.
         let is_shared = |column: &&[u8]| Level::parse(column).is_none();
         let time_range = Header::parse_time(line, rules).map_or(0..0, |(_, range)| range);
-        let mut head = head.to_vec();
-        if let Some(time) = head.get_mut(time_range.clone())
-            && have_same_form(time, &line[time_range.clone()])
-        {
-            time.copy_from_slice(&line[time_range.clone()]);
-        }
+        let is_wrapped_failure = || {
+            strip_prefix_with_any_time(head, prefix, &time_range).is_some_and(|output| {
+                let header = Header::parse(output.trim_ascii_start(), rules);
+                header.is_level_leading && header.level.map(|(level, _)| level) >= Some(Level::Warn)
+            })
+        };
         let columns = prefix.split(|&byte| byte == b' ').filter(is_shared);
         let head_columns = head.split(|&byte| byte == b' ').filter(is_shared);
         let is_same_record = prefix.iter().any(u8::is_ascii_digit)
-            && columns
+            && (columns
                 .zip(head_columns)
                 .enumerate()
                 .take_while(|(index, (column, _))| {
                     *index == 0 || !column.starts_with(TRACEBACK_CONTEXT_COLUMN.as_bytes())
                 })
-                .all(|(_, (column, head_column))| column == head_column);
+                .all(|(_, (column, head_column))| column == head_column)
+                || is_wrapped_failure());
         is_same_record.then(|| PrefixedTraceback {
             prefix: prefix.to_vec(),
+            has_record: head != line && !time_range.is_empty(),
+            has_frame: false,
             time_range,
             has_exception: false,
             announces_traceback: false,
+            has_ended: false,
         })
     }
 
+    pub fn has_exception(&self) -> bool {
+        self.has_exception
+    }
+
     pub fn is_continued_by(&mut self, line: &[u8]) -> bool {
-        let has_prefix = |(start, _): &(&[u8], &[u8])| {
-            have_same_form(start, &self.prefix)
-                && (0..start.len()).all(|index| {
-                    start[index] == self.prefix[index] || self.time_range.contains(&index)
-                })
-        };
-        let parts = line.split_at_checked(self.prefix.len()).filter(has_prefix);
-        match parts.map(|(_, rest)| rest) {
+        match strip_prefix_with_any_time(line, &self.prefix, &self.time_range) {
+            _ if self.has_ended => false,
+            Some(rest) if !self.has_frame => {
+                let frame = TRACEBACK_FRAME.trim_start().as_bytes();
+                self.has_frame = rest.trim_ascii_start().starts_with(frame);
+                self.has_frame
+            }
             Some([] | [b' '] | [b' ', b' ' | b'\t', ..]) => true,
             Some([b' ', text @ ..]) if text == TRACEBACK.as_bytes() => {
+                // The exception's message may have a remote traceback. Its lines have the time of the record.
+                self.has_ended = !(std::mem::take(&mut self.announces_traceback)
+                    || self.has_record && line.starts_with(&self.prefix));
                 self.has_exception = false;
-                std::mem::take(&mut self.announces_traceback)
+                !self.has_ended
             }
             Some([b' ', text @ ..]) => {
                 self.announces_traceback = text.trim_ascii_end().ends_with(b":");

@@ -10,10 +10,11 @@ use crate::framing::stack_trace::{
 use crate::framing::{repeated_header, wrapped};
 use crate::scan::{find_any, is_blank};
 use crate::tables::records::{
-    CAUSE_PREFIXES, CAUSE_STEMS, GROUP_TRACEBACK, INCIDENT_STEMS, START_UP_STEMS, TRACEBACK,
-    TRACEBACK_FRAME, TRACEBACK_QUOTE,
+    CAUSE_PREFIXES, CAUSE_STEMS, GROUP_TRACEBACK, INCIDENT_STEMS, REMOTE_STEMS, START_UP_STEMS,
+    SUPPRESSED_PREFIX, TRACEBACK, TRACEBACK_FRAME, TRACEBACK_QUOTE,
 };
 use crate::tables::{equals_any, starts_with_any};
+use crate::text::header::parse_level_line;
 use crate::time::timestamp::MICROS_PER_SECOND;
 use crate::{Format, Level, Micros, Reading, Role};
 
@@ -108,12 +109,17 @@ impl TracePhase {
             (_, [.., b')', b':']) if line.ends_with(TRACEBACK.as_bytes()) => InTraceback,
             (InTraceback, [first, ..]) if is_blank(*first) => self,
             _ if line.starts_with(TRACEBACK_FRAME.as_bytes()) => InTraceback,
+            _ if line.starts_with(SUPPRESSED_PREFIX.as_bytes()) => BeforeFrames,
+            // The frames of a suppressed exception have two tabs.
+            (BeforeFrames, [b'\t', b'\t', ..]) => self,
             _ if is_frame(line) || is_numbered_frame(line) => AfterFrames,
             (_, [first, ..]) if is_blank(*first) => self,
             (InTraceback | AfterTraceback | BeforeTraceback, _) => {
                 let announces_traceback = line.ends_with(b":")
                     || line == TRACEBACK_QUOTE.as_bytes()
-                    || has_stem(line, &CAUSE_STEMS);
+                    || has_stem(line, &CAUSE_STEMS)
+                    || has_stem(line, &REMOTE_STEMS)
+                    || self == BeforeTraceback && line.iter().all(|&byte| byte == b'-');
                 match announces_traceback {
                     true => BeforeTraceback,
                     false => AfterTraceback,
@@ -151,6 +157,20 @@ pub fn review_level(record: &mut Record<'_>, format: &Format, text: &[u8]) {
         })
         .peekable();
     let head = lines.peek().copied().unwrap_or_default();
+    let rank = Rank::new(Origin::Message, priority::HEADER);
+    let lacks_level = |record: &Record<'_>| {
+        !record.has(Role::Level)
+            || record.get_rank(Role::Level) == Rank::new(Origin::Message, priority::CARRIER)
+    };
+    // java.util.logging has the level on the second line of its output.
+    if file.wrapper.is_some()
+        && lacks_level(record)
+        && !may_start_trace(head)
+        && let Some((level, name)) = lines.clone().nth(1).and_then(parse_level_line)
+    {
+        record.add_level(arena.alloc_slice_copy(name), level, rank);
+        return;
+    }
     let Some(exception) = lines.find(|line| may_start_trace(line)) else {
         return;
     };
@@ -162,10 +182,7 @@ pub fn review_level(record: &mut Record<'_>, format: &Format, text: &[u8]) {
         return;
     }
     let message = memchr::memmem::find(exception, b": ").map(|colon| &exception[colon + 2..]);
-    if !record.has(Role::Level)
-        || record.get_rank(Role::Level) == Rank::new(Origin::Message, priority::CARRIER)
-    {
-        let rank = Rank::new(Origin::Message, priority::HEADER);
+    if lacks_level(record) {
         record.add_level(b"", Level::Error, rank);
     } else if format.event_start.is_none()
         && has_stem(head, &START_UP_STEMS)

@@ -130,6 +130,12 @@ pub const CAUSE_STEMS: [&str; 7] = [
     "traceback",
 ];
 
+/// What the line of an exception has if its message may include the traceback of another process.
+pub const REMOTE_STEMS: [&str; 3] = ["remoteerror:", "remoteexception:", "_remote:"];
+
+/// What starts a suppressed exception that precedes the stack trace of its error.
+pub const SUPPRESSED_PREFIX: &str = "Also: ";
+
 /// What encloses the traceback of another process in the message of a Python exception.
 pub const TRACEBACK_QUOTE: &str = r#"""""#;
 

@@ -54,7 +54,7 @@ fn parse_output<'a>(
         .any(|&byte| byte == b':');
     let is_same_write = match inner.time {
         Some((inner, _)) => has_same_day(inner, time) && has_same_time_of_day(inner, time),
-        None => has_default_priority,
+        None => has_default_priority && has_logger_form(&inner, output),
     };
     let is_record = || {
         (output.starts_with(b"{\"") || logfmt::find_first_key(output).is_some())
@@ -79,4 +79,19 @@ fn parse_output<'a>(
         (header.level, header.is_level_leading) = (None, false);
         header.priority_level = Some(Level::Info);
     }
+}
+
+/// Whether `output`, whose `header` has no timestamp, starts as `SEVERE: text`, `[WARN] text`, `ERROR shop: text` or
+/// `ERROR [main] text` does. Otherwise its level may be the first word of a message.
+fn has_logger_form(header: &Header<'_>, output: &[u8]) -> bool {
+    header.find_level_range(output).is_some_and(|range| {
+        let rest = &output[range.end..];
+        let next_word = rest.trim_ascii_start().split(|&byte| byte == b' ').next();
+        !output[range.clone()].iter().any(u8::is_ascii_lowercase)
+            && (range.start > 0
+                || header.ids.is_some()
+                || !rest.starts_with(b" ")
+                || matches!(next_word, Some([b'[', ..] | [.., b':']))
+                || next_word.is_some_and(|word| word.contains(&b'.')))
+    })
 }

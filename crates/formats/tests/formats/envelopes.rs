@@ -540,3 +540,148 @@ fn invariants_hold_on_shuffled_lines_of_wrapped_output() {
         )));
     }
 }
+
+/// `output` in a plain file and in each envelope that names its writer.
+fn list_logs(output: &str) -> Vec<String> {
+    let wrap = |envelope: &fn(Timestamp, usize, &str) -> String| {
+        String::from_iter(output.lines().map(|line| envelope(get_time(0), 0, line)))
+    };
+    Vec::from_iter(ENVELOPES[2..].iter().map(wrap).chain([output.to_owned()]))
+}
+
+/// Bugs 2321 and 2322.
+#[test]
+fn a_record_whose_message_is_a_traceback_is_one_event() {
+    let python = STACK_TRACES[1][0];
+    for layout in ["- shop - LEVEL -", "LEVEL", "[LEVEL]"] {
+        let records = [
+            ("00,100", "INFO", "shipped"),
+            ("00,500", "ERROR", python),
+            ("00,700", "ERROR", "declined"),
+            ("00,900", "ERROR", python),
+            ("45,000", "ERROR", "declined"),
+        ];
+        let output = String::from_iter(records.map(|(seconds, level, text)| {
+            let columns = layout.replace("LEVEL", level);
+            format!("2024-03-05 10:00:{seconds} {columns} {text}\n")
+        }));
+        for log in list_logs(&output) {
+            assert_eq!(count_lines(&log), [1, 4, 1, 4, 1], "{log}");
+        }
+    }
+}
+
+/// Bug 2321.
+#[test]
+fn a_prefixed_traceback_with_a_later_time_joins_only_a_failure() {
+    for (head, expected) in [("shipped", &[1, 4][..]), ("ERROR not paid", &[5])] {
+        let lines = [head].into_iter().chain(STACK_TRACES[1][0].lines());
+        let log = String::from_iter(lines.enumerate().map(|(index, line)| {
+            format!("[2024-03-05 10:00:00,10{index}: WARNING/Worker-1] {line}\n")
+        }));
+        assert_eq!(count_lines(&log), expected, "{log}");
+    }
+}
+
+/// Bugs 2324 and 2325.
+#[test]
+fn remote_and_suppressed_stack_traces_stay_in_their_record() {
+    let [java, python] = [0, 1].map(|index| STACK_TRACES[index][0]);
+    let prefix = "2024-03-05 10:00:00.011 2931 WARNING nova.conductor";
+    let remote = |name| format!("{}\n{python}", python.replace("KeyError", name));
+    let prefixed = (remote("a.Fault").lines()).fold(String::new(), |text, line| {
+        format!("{text}\n{prefix} {line}")
+    });
+    for rest in [
+        prefixed,
+        format!("\n{}", remote("shop.RemoteError")),
+        format!("\n{}", remote("nova.exception_Remote.NoHost_Remote")),
+        format!(": {python}\n{python}"),
+        format!("\nAlso:   a.CallSite: call to agent-1\n\t\tat a.B.d(B.java:9)\n{java}"),
+    ] {
+        let output = format!("{prefix} [-] not cleaned up{rest}\n");
+        for log in list_logs(&output) {
+            assert_eq!(list_values(&log, "level"), ["warn"], "{log}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the second stack trace is an event")]
+fn known_issue_2233_a_warning_keeps_the_stack_traces_of_its_attempts() {
+    let java = STACK_TRACES[0][0];
+    let log = format!("2024-03-05 10:00:00,000 WARN 2 attempts have failed\n{java}\n{java}\n");
+    assert_eq!(read(&log).len(), 1, "the second stack trace is an event");
+}
+
+/// Bug 2326.
+#[test]
+fn the_level_on_the_second_line_holds_inside_every_envelope() {
+    for (name, level) in [("WARNING", "warn"), ("INFO", "info"), ("SEVERE", "error")] {
+        let output = format!(
+            "Mar 05, 2024 10:00:00 AM com.shop.Cache refresh\n{name}: not refreshed\n{}\n",
+            STACK_TRACES[0][0]
+        );
+        for log in list_logs(&output) {
+            assert_eq!(list_values(&log, "level"), [level], "{log}");
+        }
+    }
+}
+
+/// Bug 2328.
+#[test]
+fn whole_seconds_join_no_other_output_to_an_error() {
+    for (head, delay) in [
+        ("ERROR declined", 0),
+        ("ERROR declined", 1_500_000),
+        ("ERROR declined: TypeError: no card", 0),
+    ] {
+        let wrap = |micros, line| ENVELOPES[5](get_time(micros), 0, line);
+        let lines = STACK_TRACES[2][0].lines().map(|line| wrap(delay, line));
+        let log = wrap(0, head) + &wrap(0, "order 7 shipped") + &String::from_iter(lines);
+        assert_eq!(count_lines(&log), [1, 1, 3], "{log}");
+    }
+}
+
+/// Bug 2329.
+#[test]
+fn the_first_word_of_a_message_does_not_replace_the_level_info() {
+    for (message, level) in [
+        ("alert: sent to the pager", "info"),
+        ("[alert] rule 7 evaluated", "info"),
+        ("ERROR count is 0", "info"),
+        ("SEVERE: not paid", "error"),
+        ("[WARN] slow", "warn"),
+        ("ERROR [main] not paid", "error"),
+    ] {
+        let log = ENVELOPES[0](get_time(0), 0, message);
+        assert_eq!(list_values(&log, "level"), [level], "{log}");
+    }
+}
+
+/// Bug 2322.
+#[test]
+fn a_prefixed_traceback_absorbs_no_later_line_with_its_prefix() {
+    let python = STACK_TRACES[1][0];
+    for (later, seconds, expected) in [
+        ("cache.miss".to_owned(), 5, &[4, 1][..]),
+        (python.to_owned(), 0, &[4, 4]),
+        (format!("shipped\n{python}"), 0, &[4, 1, 4]),
+        (format!("shipped\n{python}"), 5, &[4, 1, 4]),
+    ] {
+        let lines =
+            (python.lines().map(|line| (0, line))).chain(later.lines().map(|line| (seconds, line)));
+        let log = String::from_iter(lines.enumerate().map(|(index, (seconds, line))| {
+            format!("[2024-03-05 10:00:0{seconds},10{index}: WARNING/Worker-1] {line}\n")
+        }));
+        assert_eq!(count_lines(&log), expected, "{log}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the error joins the record before it")]
+fn known_issue_2234_a_logged_traceback_with_the_time_of_the_previous_record_is_an_event() {
+    let (time, python) = ("2024-03-05 10:00:00", STACK_TRACES[1][0]);
+    let log = format!("{time} INFO shipped\n{time} ERROR {python}\n");
+    assert_eq!(read(&log).len(), 2, "the error joins the record before it");
+}
