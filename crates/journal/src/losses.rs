@@ -23,6 +23,7 @@ const MIN_PAUSE: Micros = 100_000;
 const MAX_RESUMPTION_COUNT: usize = 256;
 /// Stands for the kernel among the keys of [`hash_pool`].
 const KERNEL_POOL: u64 = 0;
+const LIMIT_CHECK_SPACING: u64 = 256;
 /// For each unit.
 const POOL_COUNT: u64 = 5;
 
@@ -53,6 +54,8 @@ struct Burst {
     /// Empty for the kernel.
     unit: String,
     history: PoolHistory,
+    /// As of the last entries.
+    limit: RateLimit,
     last_time: Micros,
     /// When the last entry was sent, which is earlier if journald has paused.
     last_source_time: Micros,
@@ -82,6 +85,11 @@ pub(crate) struct LossTracker {
     /// The last loss is of the entries just before the next one, whose time ends it.
     is_skipping: bool,
     last_source_time: Option<Micros>,
+    first_time: Option<Micros>,
+    /// When journald may last have forgotten expired counters: at its own entry, or at the first of a pool that was idle.
+    vacuum_time: Micros,
+    /// The pools that paused so soon after `first_time` that an earlier file has a part of their burst, with the pause's end.
+    early_pauses: Vec<(u64, Burst, Micros)>,
     /// By [`hash_pool`].
     bursts: HashMap<u64, Burst>,
     /// The latest ones.
@@ -141,6 +149,7 @@ impl LossTracker {
                 time.clamp(0, position.received.max(0))
             });
         self.last_source_time = Some(source_time);
+        self.first_time.get_or_insert(position.received);
         let is_after_error = std::mem::take(&mut self.is_skipping);
         if let Some(loss) = self.losses.last_mut().filter(|_| is_after_error) {
             let since = loss.times.start.min(source_time - MAX_QUEUE_DELAY);
@@ -152,7 +161,10 @@ impl LossTracker {
         );
         let unit_hash = unit.map_or(0, xxh3_64);
         let pool = match (transport, unit) {
-            (Some(b"driver"), _) => return self.add_report(encoder, position),
+            (Some(b"driver"), _) => {
+                self.vacuum_time = position.received;
+                return self.add_report(encoder, position);
+            }
             (Some(b"kernel"), _) => KERNEL_POOL,
             (_, Some(_)) => hash_pool(unit_hash, encoder.get_string(KnownField::Priority)),
             (_, None) => return,
@@ -169,13 +181,14 @@ impl LossTracker {
             self.losses.push(loss);
         } else if let Some(burst) = self.bursts.get(&pool)
             && position.received - burst.last_time >= MIN_PAUSE
-            && let Some(loss) = burst.find_unreported_loss(
-                get_limit(&burst.unit),
-                Some(position.received),
-                |time| burst.history.count_since(time),
-            )
+            && (burst.is_expired(position.received) || self.vacuum_time > burst.last_time)
         {
-            self.add_loss(loss);
+            let count_since = |time| burst.history.count_since(time);
+            if let Some(loss) = burst.find_unreported_loss(position.received, count_since) {
+                self.add_loss(loss);
+            } else if burst.is_expired(position.received) && self.is_near_start(burst) {
+                (self.early_pauses).push((pool, burst.clone(), position.received));
+            }
         }
         if self.bursts.len() >= MAX_POOL_COUNT {
             self.bursts.clear();
@@ -185,9 +198,21 @@ impl LossTracker {
                 .into_owned(),
             ..Burst::default()
         });
-        if position.received - burst.last_time >= MIN_PAUSE
-            && std::mem::take(&mut burst.entry_count) >= MIN_BURST_LENGTH
-        {
+        let idle_time = position.received - burst.last_time;
+        if burst.is_expired(position.received) {
+            self.vacuum_time = position.received;
+        }
+        if idle_time >= MIN_PAUSE || burst.entry_count.is_multiple_of(LIMIT_CHECK_SPACING) {
+            let limit = get_limit(&burst.unit);
+            // A unit may have stopped since it wrote this entry.
+            if limit.is_of_unit
+                || !burst.limit.is_of_unit
+                || idle_time > RateLimit::default().interval
+            {
+                burst.limit = limit;
+            }
+        }
+        if idle_time >= MIN_PAUSE && std::mem::take(&mut burst.entry_count) >= MIN_BURST_LENGTH {
             let excess = (self.resumptions.len() + 1).saturating_sub(MAX_RESUMPTION_COUNT);
             self.resumptions.drain(..excess);
             let (seqnum, pause) = (position.seqnum, [burst.last_source_time, position.received]);
@@ -202,29 +227,42 @@ impl LossTracker {
         burst.history.add_entry(position.received);
     }
 
-    /// The messages that journald may have dropped since the last entry of a pool. This file starts at `first_time`.
+    /// Whether the previous file may have a part of `burst`.
+    fn is_near_start(&self, burst: &Burst) -> bool {
+        self.first_time >= Some(burst.last_time.saturating_sub(burst.limit.interval))
+    }
+
+    /// The messages that journald may have dropped, as far as that depends on other files or on the end of this one.
     /// `list_trackers` returns those of all files of this journald, which rotates a file at any entry.
     pub fn list_unreported_losses<'a, I: Iterator<Item = &'a LossTracker>>(
         &self,
-        first_time: Micros,
-        get_limit: impl Fn(&str) -> RateLimit,
         list_trackers: impl Fn() -> I,
     ) -> Vec<Loss> {
-        let find_loss = |(pool, burst): (&u64, &Burst)| {
-            let (limit, last_time) = (get_limit(&burst.unit), burst.history.last_time);
-            let since = last_time.saturating_sub(limit.interval);
-            if first_time < since && burst.history.count_since(since) < limit.burst {
+        let find_loss = |(pool, burst, next_time): (&u64, &Burst, Option<Micros>)| {
+            let own = &burst.history;
+            let since = own.last_time.saturating_sub(burst.limit.interval);
+            if !self.is_near_start(burst) && own.count_since(since) < burst.limit.burst {
                 return None;
             }
             let list_histories =
                 || list_trackers().filter_map(|tracker| Some(&tracker.bursts.get(pool)?.history));
             let first_times = list_histories().map(|history| history.first_time);
-            let next_time = first_times.filter(|&time| time > last_time).min();
-            let earlier_histories = || list_histories().filter(|it| it.first_time <= last_time);
-            let count_since = |time| earlier_histories().map(|it| it.count_since(time)).sum();
-            burst.find_unreported_loss(limit, next_time, count_since)
+            let next_time = next_time
+                .or(first_times.filter(|&time| time > own.last_time).min())
+                .unwrap_or(Micros::MAX);
+            let earlier_histories = || list_histories().filter(|it| it.last_time < own.first_time);
+            let count_since = |time| {
+                earlier_histories()
+                    .chain([own])
+                    .map(|it| it.count_since(time))
+                    .sum()
+            };
+            (burst.is_expired(next_time))
+                .then(|| burst.find_unreported_loss(next_time, count_since))?
         };
-        let mut losses = Vec::from_iter(self.bursts.iter().filter_map(find_loss));
+        let last_bursts = self.bursts.iter().map(|(pool, burst)| (pool, burst, None));
+        let early_bursts = (self.early_pauses.iter()).map(|it| (&it.0, &it.1, Some(it.2)));
+        let mut losses = Vec::from_iter(last_bursts.chain(early_bursts).filter_map(find_loss));
         losses.sort_by_key(|loss| loss.times.start);
         losses
     }
@@ -310,20 +348,23 @@ impl LossTracker {
 }
 
 impl Burst {
-    /// The messages that journald may have dropped after the last entry. It forgets their number if another unit starts to log after
-    /// the interval, so only a next entry within that proves anything by having no report.
+    /// Whether journald's period for the last entry has certainly ended at `time`.
+    fn is_expired(&self, time: Micros) -> bool {
+        time.saturating_sub(self.last_time) > self.limit.interval
+    }
+
+    /// The messages that journald may have dropped between the last entry and `next_time`. It forgets their number at a restart, and
+    /// if another unit starts to log after the period.
     fn find_unreported_loss(
         &self,
-        limit: RateLimit,
-        next_time: Option<Micros>,
+        next_time: Micros,
         count_since: impl Fn(Micros) -> u64,
     ) -> Option<Loss> {
-        let end = self.last_time.saturating_add(limit.interval);
-        if self.unit.is_empty() || next_time.is_some_and(|time| time <= end) {
-            return None;
-        }
-        Some(Loss {
-            doubt_time: limit.find_doubt_time(self.history.last_time, count_since)?,
+        let limit = self.limit;
+        let end = self.last_time.saturating_add(limit.interval).min(next_time);
+        let doubt_time = limit.find_doubt_time(self.history.last_time, count_since)?;
+        (!self.unit.is_empty() && doubt_time <= next_time).then(|| Loss {
+            doubt_time,
             times: self.last_source_time - MAX_QUEUE_DELAY..end.saturating_add(1),
             cause: LossCause::Limit,
             detail: format!(

@@ -12,10 +12,12 @@ const STORM_RATE_FACTOR: Micros = 10;
 const MIN_SILENCE: Micros = 2_000_000;
 
 /// journald accepts at least `burst` messages of a pool in each `interval`. A zero turns the limit off.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RateLimit {
     pub interval: Micros,
     pub burst: u64,
+    /// It is a unit's own, which is known only while that unit runs.
+    pub is_of_unit: bool,
 }
 
 impl Default for RateLimit {
@@ -23,6 +25,7 @@ impl Default for RateLimit {
         RateLimit {
             interval: 30_000_000,
             burst: 10_000,
+            is_of_unit: false,
         }
     }
 }
@@ -110,6 +113,7 @@ mod tests {
                     .choose(&mut random)
                     .unwrap(),
                 burst: random.random_range(1..500),
+                is_of_unit: false,
             };
             let effective_burst = limit.burst * random.random_range(4..=16) / 4;
             let (mut history, mut time) = (PoolHistory::default(), START);

@@ -81,17 +81,12 @@ impl EntryTable {
         self.tracker.narrow_loss(loss);
     }
 
-    /// The messages that journald may have dropped without a report so far. `get_limit` takes a unit's name, and `list_tables`
-    /// returns all files of the same journald, with this one.
+    /// The messages that journald may have dropped without a report. `list_tables` returns all files of the same journald, with this one.
     pub fn list_unreported_losses<'a, I: Iterator<Item = &'a EntryTable>>(
         &self,
-        get_limit: impl Fn(&str) -> RateLimit,
         list_tables: impl Fn() -> I,
     ) -> Vec<Loss> {
-        let first_time = self.header.first_time.unwrap_or(Micros::MAX);
-        (self.tracker).list_unreported_losses(first_time, get_limit, || {
-            list_tables().map(|table| &table.tracker)
-        })
+        (self.tracker).list_unreported_losses(|| list_tables().map(|table| &table.tracker))
     }
 
     /// Whether `loss`, which another file of the same journald reports, is of messages that this file would have.

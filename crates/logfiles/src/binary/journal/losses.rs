@@ -1,7 +1,6 @@
 //! The gaps of one journal file, as far as all files of its machine show them.
 
 use super::JournalFile;
-use super::rate_limits::RateLimits;
 use crate::binary::FileLoss;
 use crate::error::ReadError;
 use crate::generation::Generation;
@@ -57,8 +56,7 @@ pub(super) fn list_losses(
                 .filter(|loss| table.shares_loss(loss)),
         );
     }
-    let limits = RateLimits::load_cached(path);
-    losses.extend(table.list_unreported_losses(|unit| limits.get_limit(unit), list_tables));
+    losses.extend(table.list_unreported_losses(list_tables));
     (losses.into_iter().map(convert))
         .chain(find_unfinished_flush(journal, path, files))
         .collect()

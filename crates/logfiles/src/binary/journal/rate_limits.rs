@@ -16,7 +16,7 @@ const CONFIG_DIRECTORIES: [&str; 4] = [
 ];
 /// systemd passes a running unit's settings to journald as the targets of symlinks here.
 const UNIT_DIRECTORY: &str = "run/systemd/units";
-const MAX_CACHE_AGE: Duration = Duration::from_secs(10);
+const MAX_CACHE_AGE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct RateLimits {
@@ -72,6 +72,7 @@ impl RateLimits {
                 && let Ok(value) = target.to_string_lossy().parse::<i64>()
             {
                 let limit = (limits.unit_limits.entry(unit.to_owned())).or_insert(limits.default);
+                limit.is_of_unit = true;
                 match key {
                     "burst" => limit.burst = value.unsigned_abs(),
                     _ => limit.interval = value,
@@ -136,7 +137,11 @@ mod tests {
             let interval = seconds * 1_000_000;
             assert_eq!(
                 RateLimits::load(root.path(), config_name).get_limit(unit),
-                RateLimit { interval, burst }
+                RateLimit {
+                    interval,
+                    burst,
+                    is_of_unit: unit == "db.service"
+                }
             );
         }
     }
