@@ -331,10 +331,19 @@ impl ClockSteps {
         if steps.is_empty() {
             return Vec::new();
         }
+        // A clock that started ahead has not shown the times before its boot.
+        let first_index = self
+            .list_steps()
+            .position(|step| step.window == steps[0].window);
+        let since = (first_index.and_then(|index| index.checked_sub(self.earlier_steps.len())))
+            .and_then(|index| self.runs[..=index].iter().map(|run| run.difference).min());
         let mut runs = vec![OffsetPeriod {
             low: 0,
             high: 0,
-            window: Window::ALL,
+            window: Window {
+                since: since.unwrap_or(Window::ALL.since),
+                ..Window::ALL
+            },
         }];
         for Step { window, size } in steps {
             let last_index = runs.len() - 1;
