@@ -331,12 +331,17 @@ impl ClockSteps {
         if steps.is_empty() {
             return Vec::new();
         }
-        // A clock that started ahead has not shown the times before its boot.
+        // A clock that started ahead is not known to have shown the times before its first sample.
         let first_index = self
             .list_steps()
             .position(|step| step.window == steps[0].window);
         let since = (first_index.and_then(|index| index.checked_sub(self.earlier_steps.len())))
-            .and_then(|index| self.runs[..=index].iter().map(|run| run.difference).min());
+            .and_then(|index| {
+                self.runs[..=index]
+                    .iter()
+                    .map(|run| run.first_boot_time + run.difference)
+                    .min()
+            });
         let mut runs = vec![OffsetPeriod {
             low: 0,
             high: 0,
