@@ -1,4 +1,4 @@
-"""2347. A unit's next message erases the gap of its dropped ones if it comes within an interval of the last accepted one.
+"""2347. A unit's next message erases the gap of its dropped ones if it follows the last accepted one in an interval.
 
 journald's period starts with the first message, so it can expire earlier, and another unit then makes journald forget
 the count. With --restart, a restart of journald does that. In the control, journald keeps the count and reports it.
