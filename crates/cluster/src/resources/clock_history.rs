@@ -433,6 +433,20 @@ mod tests {
         assert_eq!(get_bounds(&history, -100), None);
     }
 
+    /// A peer of 0.4.0 states no movement, so only the pings show its step.
+    #[test]
+    fn forward_step_of_a_peer_widens_only_the_time_between_two_pings() {
+        let mut history = ClockHistory::default();
+        for index in 0..100 {
+            let (time, offset) = (index * 15 * SECOND, if index < 50 { 0 } else { -400_000 });
+            add_ping(&mut history, [time - 100, time - offset, time + 100], 0);
+        }
+        assert_eq!(get_bounds(&history, 730), Some((-300, 300)));
+        assert_eq!(get_bounds(&history, 740), Some((-400_300, 300)));
+        assert_eq!(get_bounds(&history, 755), Some((-400_300, -399_700)));
+        assert_eq!(get_bounds(&history, -100), None);
+    }
+
     #[test]
     fn offset_covers_both_sides_of_an_interruption_but_not_its_inside() {
         let history = build_history([0, 15, 1000, 1015].into_iter().map(|second| (second, 0)));
@@ -504,9 +518,10 @@ mod tests {
 
     #[test]
     fn slow_ping_widens_the_offset_only_if_the_clock_has_jumped() {
-        for (offset, expected_lows) in [
-            (-1_000, -10_300..-1_000),
-            (-SECOND, -21 * SECOND - 3_300..-21 * SECOND),
+        for (offset, expected_low) in [
+            (-1_000, -8_371),
+            // The drift of 100 ppm for 30 s, less half of `DRIFT_MARGIN`, is 2,900.
+            (-SECOND, -21 * SECOND - 2_900 - DRIFT_MARGIN),
         ] {
             let mut history = build_history([(0, 0)].into_iter());
             add_ping(
@@ -515,7 +530,7 @@ mod tests {
                 0,
             );
             let (low, _) = get_bounds(&history, 40).unwrap();
-            assert!(expected_lows.contains(&low), "{low}");
+            assert_eq!(low, expected_low);
         }
     }
 

@@ -125,7 +125,8 @@ impl Pattern {
 
 /// Whether the trace of `events` takes at least `bound`, from the first start of stated work to the last event. It certainly
 /// does if it does under any resolution and `clock_skew`. It may if it does under some resolution, plus `clock_error`
-/// between two nodes. The skew adds to that unless the `local_events` of one node enclose all `events`. One such event has no known duration.
+/// between two nodes. The skew applies unless the `local_events` of one node enclose all `events`, and adds to `clock_error`
+/// only if that is beyond it. One such event has no known duration.
 ///
 /// The reference knows no access lines, which are the only ones that may count by less than their whole second.
 pub fn test_duration(
@@ -156,7 +157,12 @@ pub fn test_duration(
     let skew = clock_skew * Micros::from(is_queued || has_several_nodes && !is_enclosed);
     let may_reach_bound = |first: &Occurrence, last: &Occurrence| {
         let error = clock_error * Micros::from(first.node != last.node);
-        measure_most_duration(first, last) + error + skew >= bound
+        let most = measure_most_duration(first, last);
+        let margin = match clock_error.abs() > clock_skew {
+            true => error + skew,
+            false => error.max(skew),
+        };
+        most + margin >= bound || clock_skew > 0 && is_queued && most + clock_skew >= bound
     };
     let is_unknown =
         local_events.len() < 2 && !local_events.iter().any(|event| event.states_duration);

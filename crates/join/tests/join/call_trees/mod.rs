@@ -17,9 +17,17 @@ const REQUEST_COUNT: u64 = 20_000;
 
 #[test]
 fn true_first_error_is_a_candidate() {
+    check_first_errors(false);
+    check_first_errors(true);
+}
+
+fn check_first_errors(allows_failed_retries: bool) {
     let mut decided_count = 0;
     for seed in 0..REQUEST_COUNT {
-        let request = Request::generate(seed);
+        let mut request = Request::generate(seed);
+        for span in &mut request.spans {
+            span.has_failed_retry &= allows_failed_retries;
+        }
         let clocks = request.get_clocks();
         let get_clock = |node: &str, time| clocks.get_node_clock(node.parse().ok(), time);
         let (lines, _) = stitch_timeline(request.list_lines(), &get_clock);
@@ -207,11 +215,13 @@ fn true_durations_are_within_their_bounds() {
 
 #[test]
 fn certain_calls_are_true_and_true_calls_are_possible() {
-    for seed in 0..REQUEST_COUNT / 20 {
+    let seeds = 0..REQUEST_COUNT / 20;
+    let crash_cases = seeds.clone().skip(1).step_by(8).map(|seed| (seed, true));
+    for (seed, has_crashes) in seeds.map(|seed| (seed, false)).chain(crash_cases) {
         let mut request = Request::generate(seed);
         let lines = match seed % 4 {
             0 => request.merge_leaves(),
-            1 if seed % 8 == 1 => request.crash_leaves(),
+            _ if has_crashes => request.crash_leaves(),
             _ => request.list_lines(),
         };
         let clocks = request.get_clocks();

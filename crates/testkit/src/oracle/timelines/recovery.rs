@@ -84,6 +84,7 @@ impl Recoveries<'_> {
                 let line = self.events[index].0;
                 self.is_same_service(origin, index)
                     && !matches!(line.level.as_deref(), Some("warn" | "error" | "fatal"))
+                    && !(line.text.as_deref()).is_some_and(|text| FAILURE.is_match(text))
             })
     }
 

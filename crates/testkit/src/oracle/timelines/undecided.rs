@@ -47,8 +47,21 @@ pub fn check_grouped_first_error_gaps(case: &Case<'_>, answer: &Answer) -> Resul
                         &case.timing,
                     )
                 };
-                let may_be_recovered = |error: &KnownEvent| {
-                    events().any(|event| event.may_show_progress && follows(event, error))
+                let is_retried_success = |event: &KnownEvent, error: &KnownEvent| {
+                    event.may_report_success
+                        && event.occurrence.ids.service == error.occurrence.ids.service
+                        && errors.iter().any(|retry| {
+                            retry.error.as_ref().is_some_and(|it| it.may_announce_retry)
+                                && follows(event, retry)
+                        })
+                };
+                let may_be_recovered = |error: &KnownEvent, later_error: &KnownEvent| {
+                    follows(later_error, error)
+                        && events().any(|event| {
+                            event.may_show_progress
+                                && follows(event, error)
+                                && (follows(later_error, event) || is_retried_success(event, error))
+                        })
                 };
                 for event in &errors {
                     let error = event.occurrence;
@@ -61,8 +74,8 @@ pub fn check_grouped_first_error_gaps(case: &Case<'_>, answer: &Answer) -> Resul
                         other.groups != event.groups
                             && (is_concurrent
                                 || is_undated
-                                || may_be_recovered(event) && follows(other, event)
-                                || may_be_recovered(other) && follows(event, other))
+                                || may_be_recovered(event, other)
+                                || may_be_recovered(other, event))
                     });
                     if has_alternative {
                         gaps.retain(|(node, gap)| {
