@@ -249,9 +249,9 @@ fn bound_from_above(
         Some((others, _)) if !encloses_others => others,
         _ => get_extent(request),
     };
-    let is_anchored = access_lines
-        .clone()
-        .all(|it| get_extent(it).may_overlap(&anchor, skew));
+    let has_one_clock = split_by_node(events).count() == 1;
+    let is_anchored = (access_lines.clone())
+        .all(|it| get_extent(it).may_overlap(&anchor, if has_one_clock { 0 } else { skew }));
     // Two lines of one access log are two requests, of which neither encloses the other.
     let has_two_requests = (access_lines.clone().zip(access_lines.clone().skip(1)))
         .any(|(left, right)| (left.0.node, left.0.stream) == (right.0.node, right.0.stream));

@@ -64,9 +64,9 @@ impl ResultClocks {
         if self.offsets.is_empty() {
             self.reference.clone_from(&other.reference);
         }
-        if self.reference != other.reference && !other.offsets.is_empty() {
+        let has_other_reference = self.reference != other.reference && !other.offsets.is_empty();
+        if has_other_reference {
             self.skew = (self.skew.max(self.measure_spread())).max(other.measure_spread());
-            return self.offsets.clear();
         }
         for (node, other) in &other.offsets {
             let SavedClock {
@@ -89,6 +89,13 @@ impl ResultClocks {
                     kept.window = kept.window.unite(next.window);
                 }
                 is_overlapping
+            });
+        }
+        // A node's own steps and slews refer to no other clock.
+        if has_other_reference {
+            self.offsets.retain(|_, clock| {
+                clock.periods.clear();
+                !clock.runs.is_empty() || !clock.slews.is_empty()
             });
         }
     }

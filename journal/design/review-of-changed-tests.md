@@ -1,0 +1,103 @@
+# Review of changed tests
+
+An independent review under the rule that a changed test must stay as strict. It read the diff and ran nothing, so the proposed edits are untested.
+If a restored check fails, the system needs the fix.
+
+It covers 6546b53d..b5c7ac9a, and three changes that were not merged yet: 3e87dea8 (first errors), 64876836 (Loki's API and saved results) and 986b656f (liveness).
+The oracles of first errors and durations were also compared with 7a553fae. Line numbers are those of 0e2820eb, unless another commit is named.
+
+## LOOSER
+
+### 1. First-error oracle before 3e87dea8, against 7a553fae
+
+crates/testkit/src/oracle/timelines/recovery.rs, `SUCCESS_HINT`; oracle/groups.rs, `is_own`; oracle/timelines/undecided.rs, `has_alternative`.
+
+- **Slips through.** `true`, `ok` or any number from 200 to 399, such as a timestamp's milliseconds, counts as a success, so `first_error` may be on a later error.
+  With `--by first_error`, any own line below `warn` does. Any two errors and a later line below `warn` excuse an `ambiguous` gap, even within one group.
+- **Edit.** Merge 3e87dea8, which closes these.
+
+### 2. First-error oracle at 3e87dea8, against 7a553fae
+
+- **`may_have_evidence`** (recovery.rs:79, used at oracle/timelines.rs:321). Any later line of the service below `warn`, even its access line with status 500, stops an error from ruling out later ones.
+  So a false `possible_first_error` passes on the later errors of such a trace. 7a553fae required a gap with a recovery by `list_possible`, and the manual says that such a line is no progress.
+  **Edit:** add `&& !line.text.as_deref().is_some_and(|text| FAILURE.is_match(text))` to the closure.
+- **`may_be_recovered`** (undecided.rs:50). A line below `warn` of any service counts, even after both errors. The check is stricter than 7a553fae for errors in two services,
+  but that accepted no gap for two ordered errors of one service, nor one at the later error. **Edit:** pass the later error too, and require `follows(later_error, event)`, or an own success after `retrying`.
+- **Bug 1444** ("the oracle is weaker than the product's rule") becomes `fixed` in that commit, without a test. **Edit:** keep it open until both checks are narrowed.
+
+### 3. Duration oracle
+
+crates/testkit/src/reference/pattern.rs:159 is now `most + error + skew >= bound`. It was `logged + error >= bound || is_queued && most + clock_skew >= bound`.
+
+- **Slips through.** With clocks within the bound, a false `possible` match up to the clocks' spread beyond the skew bound: the oracle adds both, and the product takes the greater.
+  With clocks beyond the bound, a missing match of queued work: the lower verdict now subtracts the spread, which neither 6546b53d nor 7a553fae did for such work.
+- **Edit.**
+
+  ```rust
+  let most = measure_most_duration(first, last);
+  let margin = if clock_error.abs() > clock_skew { error + skew } else { error.max(skew) };
+  most + margin >= bound || clock_skew > 0 && is_queued && most + clock_skew >= bound
+  ```
+
+### 4. New cases replace old ones in `call_trees`
+
+- crates/join/tests/join/call_trees/mod.rs:187 (not in the author's list). `crash_leaves` takes 125 of the 750 seeds that tested whole logs, and sets their clock offsets to zero.
+  **Edit:** run it on additional seeds, from `REQUEST_COUNT / 20` on.
+- The same file at 3e87dea8, line 77. `Request::generate` gives 30% of failing leaves a failed retry. If one logs `attempt 2` and the request has several failures, the assertion of a single candidate is skipped, which those seeds had.
+  **Edit:** run each seed also with `has_failed_retry` cleared.
+
+### 5. Clock history
+
+crates/cluster/src/resources/clock_history.rs.
+
+- Line 507, `slow_ping_widens_the_offset_only_if_the_clock_has_jumped`. Two exact values became ranges, which accept a lower bound without any `DRIFT_MARGIN`, and one that is 3 ms wider. **Edit:** assert the two new exact values.
+- Line 391, `build_history` (listed only as a change of type). It reports each decrease of the offset as a step back of the own clock, and `clock_tests.rs` always has `peer_movement`.
+  So these tests no longer have a fast ping that finds a peer of 0.4.0 stepped forward. **Edit:** add the mirror of `clock_step_widens_only_the_time_between_two_pings`, with -400,000 and `backward` 0.
+
+### 6. CI skips nginx
+
+.ci/run:64 adds `nginx` to `expected_skips`, so the script of the fixed bug 2145 never runs in CI. No older test is affected, and proxy.test.js checks the header.
+docs/internals/testing.md still says that CI allows only `samples` and `full-size`. **Edit:** install `nginx-light` in `install_packages`, and remove the skip.
+
+### 7. The generator of loki-labels.test.js, at 64876836
+
+Lines 55 to 59 and 114. Each JSON line now starts with `"level":"error"`, and no cut precedes the level. The avoided failure is recorded as bug 2222 with an expected-to-fail test.
+But JSON lines without a level, or below `error`, are no longer compared. **Edit:** add the level, and move the cut, only for lines that get a stack trace.
+
+## Justified by a corrected expectation
+
+| Change | Reason |
+| --- | --- |
+| `test_duration`: stated starts count, no line is exempt from its rounding, an overhang adds the skew | Bugs 2083 to 2085. Both verdicts use the rule, so the new matches are required. See 3 for the rest |
+| oracle/bounds.rs, `is_refuted` | It allows `certain` for `duration<D` only if that holds in true time, within the clock tolerance, as for sequences. It excuses no missing match |
+| Since 7a553fae: an undecided first error is a mark and no gap; errors that the clocks do not order are candidates; an own status 200 may be a recovery | Bugs 1686, 1405 and others, and the manual. Without `--by first_error`, any such gap now fails. See 2 for the rest |
+| `trace_facts`: `duration<=1400ms` is `possible`. `call_trees`: the true duration includes stated starts | Bugs 2085 and 2084. A `certain` row at 1,900 ms is added |
+| `default_lookback_covers_the_pattern` (3e87dea8) | Bug 1628. Still exact |
+| formats: 4 rows of boundaries.rs, 2 of whole_records.rs | Bugs 1736 and 1948. Still exact line counts |
+| Gate snapshot inputs-field.txt | Bug 1941. The four new times equal those in the Envoy lines |
+| end_to_end/alerts.rs: 3 traces, not 5 | Bug 2144 |
+| `slow_ping_extends_a_history_but_starts_none`: two fast pings | One ping no longer bounds the drift. The expected value is the same |
+| simulation/store.rs, `list_earlier_lengths` | The real store also omits a file that was not modified since the query's start. No assertion changed |
+| merge_moves_indexed_undated_lines.py stops the agent around each append and `utime` | It changes a fault test's timing, but the script's two steps looked like a `touch`, which a write does not. That case stays as `--touch`, the open bug 2253 |
+
+## Stricter
+
+- `narrowed_windows::check_range` compares the certain counts.
+- framing.rs no longer skips Java in a plain syslog.
+- The expected failures of bugs 418 and 1406, and two of analysis.test.js (64876836), assert the correct behaviour. No other Rust test was removed or renamed, and none became ignored.
+- .ci/run lints and tests tests/promises.
+- The protocol's test of resolutions, timeline_offsets.rs and loki-speed.js have more cases.
+
+## As strict
+
+- `saved_history_loads_unless_damaged`, `exhaustive::is_consistent`, the fixture of `matches_that_lose_their_first_error_start_no_other_alert`, and `candidates.dedup()` in `call_trees`.
+- Changes of signatures or reviewer only: clock_steps.rs, clock_offsets.rs, prefilter.rs, write_history.rs, the journal's decoder tests, storage's boundaries.rs, the simulation's fleets and runtime, the mock API server, cluster.js, script_runner.py, golden.rs, saved_results.rs and slow_hosts.rs.
+- golden/schema.txt and inputs-record.txt only gain lines.
+
+## The list of bugs at b5c7ac9a
+
+- No bug was removed, and no script was deleted. Each bug that became `fixed` keeps its scripts. Bugs 418, 1406, 2146 to 2151, 2159 and 2203 have ordinary tests instead.
+- One priority was lowered, with a reason: 1715, from 2 to 3, since the cut now has an `ambiguous` gap, which envelopes.rs tests at the parser. The README still says "without a gap".
+- The remainders 2202 (of 1401) and 2204 (of 1582) have priority 3, and their originals had 1. Both omit lines without a gap, which from a rarer trigger is priority 2. 2201 (of 1435, priority 2) is flagged `partial`, so 3 is defensible.
+- 1925 stays open for other compressors. Its script moved to `fixed_scripts`, so the remainder has no expected-to-fail test.
+- The new scripts of the fixed bugs 2122, 2123 and 2125 have `varies: latency`, so they cannot fail CI.
