@@ -1,10 +1,12 @@
 # Review of changed tests
 
-An independent review under the rule that a changed test must stay as strict. It read the diff and ran nothing, so the proposed edits are untested.
+An independent review, run by a model, under the rule that a changed test must stay as strict. It read the diff and ran nothing, so the proposed edits are untested.
 If a restored check fails, the system needs the fix.
 
 It covers 6546b53d..b5c7ac9a, and three changes that were not merged yet: 3e87dea8 (first errors), 64876836 (Loki's API and saved results) and 986b656f (liveness).
 The oracles of first errors and durations were also compared with 7a553fae. Line numbers are those of 0e2820eb, unless another commit is named.
+
+Items 2 to 5 were then restored. Items 1 (bug 1444), 6 and 7 remain.
 
 ## LOOSER
 
@@ -91,7 +93,7 @@ But JSON lines without a level, or below `error`, are no longer compared. **Edit
 ## As strict
 
 - `saved_history_loads_unless_damaged`, `exhaustive::is_consistent`, the fixture of `matches_that_lose_their_first_error_start_no_other_alert`, and `candidates.dedup()` in `call_trees`.
-- Changes of signatures or reviewer only: clock_steps.rs, clock_offsets.rs, prefilter.rs, write_history.rs, the journal's decoder tests, storage's boundaries.rs, the simulation's fleets and runtime, the mock API server, cluster.js, script_runner.py, golden.rs, saved_results.rs and slow_hosts.rs.
+- Changes of signatures or helper functions only: clock_steps.rs, clock_offsets.rs, prefilter.rs, write_history.rs, the journal's decoder tests, storage's boundaries.rs, the simulation's fleets and runtime, the mock API server, cluster.js, script_runner.py, golden.rs, saved_results.rs and slow_hosts.rs.
 - golden/schema.txt and inputs-record.txt only gain lines.
 
 ## The list of bugs at b5c7ac9a
