@@ -5,5 +5,5 @@
   allowed that. An archive with the plain file's name and all its bytes now continues it whatever its time.
 - **2102.** A hole ended at the next file's first timestamp, exclusive, although lost lines in whole seconds have that very time. It now includes it.
 - **2106.** Holes had no limit in a reply, and 40,000 exceeded a message. A node names its newest 32, and joins the others into one without a path. That can mark times between old holes.
-- **2107.** Each pass of `shred` over a plain rotation was a new log, and then a hole. Random bytes or a repeated pattern beside an archive of the same name are now no log. My first test, for binary content, held for neither. An independent test then showed the same for the oldest rotation without `compress` (2346), so a rotation needs no archive for it.
+- **2107.** Each pass of `shred` over a plain rotation was a new log, and then a hole. Random bytes or a repeated pattern beside an archive of the same name are now no log. My first test, for binary content, held for neither. An independent test then showed the same for the oldest rotation without `compress` (2346). I dropped the need for an archive, which silently skipped a rotation that starts with 4 KB of one letter, so I undid that.
 - **Tests.** The four scripts.

@@ -5,7 +5,7 @@ use crate::decode::{Compression, MAGIC_LENGTH};
 use crate::discovery::Member;
 use crate::error::ReadError;
 use crate::fingerprint::Fingerprint;
-use crate::names::{NameRank, has_compression_extension, strip_log_extension};
+use crate::names::{has_compression_extension, strip_log_extension};
 use regex::bytes::Regex;
 use std::ffi::OsStr;
 use std::sync::LazyLock;
@@ -71,7 +71,7 @@ pub(crate) fn screen_file(
     )
 }
 
-/// Whether `member` is a rotation without text, or has none beside its archive among `members`, as logrotate's `shred` leaves it before the deletion.
+/// Whether `member` has no text beside its archive among `members`, as logrotate's `shred` leaves it before the deletion.
 pub(crate) fn is_shredded(member: &Member, fingerprint: &Fingerprint, members: &[Member]) -> bool {
     let is_archive = |other: &Member| {
         has_compression_extension(other.get_name())
@@ -85,9 +85,7 @@ pub(crate) fn is_shredded(member: &Member, fingerprint: &Fingerprint, members: &
     let is_random = str::from_utf8(head).is_err() && control_bytes.count() * 32 > head.len();
     // With over three passes, some repeat three bytes.
     let is_pattern = head.len() > 6 && head.starts_with(&head[3..]) && !head.contains(&b'\n');
-    fingerprint.compression.is_none()
-        && (is_random || is_pattern)
-        && (member.rank != NameRank::Live || members.iter().any(is_archive))
+    fingerprint.compression.is_none() && (is_random || is_pattern) && members.iter().any(is_archive)
 }
 
 /// Whether `name` is that of a file that a web server keeps compressed with Brotli.

@@ -5,6 +5,7 @@ control has no `shred`.
 """
 
 # needs: logrotate
+# varies: race
 
 import subprocess
 import time
