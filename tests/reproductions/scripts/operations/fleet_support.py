@@ -47,6 +47,12 @@ def wait_until(predicate, timeout, period=0.1):
     return False
 
 
+def remount_directory(directory, mode):
+    """`mode` is `ro` or `rw`. The kernel refuses `ro` while a file is open for writing, as during an agent's save."""
+    command = ["mount", "-o", f"remount,{mode}", directory]
+    assert wait_until(lambda: subprocess.run(command).returncode == 0, 60), f"{command} has failed for 60 s"
+
+
 def get_last_line(text):
     return (text.strip().splitlines() or [""])[-1][:300]
 

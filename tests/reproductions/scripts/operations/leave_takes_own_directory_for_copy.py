@@ -9,7 +9,7 @@ import os
 import subprocess
 import time
 
-from fleet_support import IS_CONTROL, REGISTRARS, enter_namespaces, get_last_line, run_reproduction
+from fleet_support import IS_CONTROL, REGISTRARS, enter_namespaces, get_last_line, remount_directory, run_reproduction
 
 
 def reproduce(fleet):
@@ -22,9 +22,9 @@ def reproduce(fleet):
     fleet.start_pool_agents("web-1")
     fleet.stop_agents("web-1")
     if not IS_CONTROL:
-        subprocess.run(["mount", "-o", "remount,ro", directory], check=True)
+        remount_directory(directory, "ro")
     fleet.start_pool_agents("web-1")
-    subprocess.run(["mount", "-o", "remount,rw", directory], check=True)
+    remount_directory(directory, "rw")
     time.sleep(3)
     result = fleet.leave_pool("web-1", check=False)
     return result.returncode == 0, f"exit {result.returncode}: {get_last_line(result.output)}"

@@ -9,7 +9,15 @@ import os
 import subprocess
 import time
 
-from fleet_support import IS_CONTROL, REGISTRARS, enter_namespaces, run_reproduction, wait_until, write_log
+from fleet_support import (
+    IS_CONTROL,
+    REGISTRARS,
+    enter_namespaces,
+    remount_directory,
+    run_reproduction,
+    wait_until,
+    write_log,
+)
 
 
 def reproduce(fleet):
@@ -25,7 +33,7 @@ def reproduce(fleet):
     fleet.start_pool_agents("web-1")
     time.sleep(1)
     if not IS_CONTROL:
-        subprocess.run(["mount", "-o", "remount,ro", directory], check=True)
+        remount_directory(directory, "ro")
 
     def is_hidden():
         result = fleet.search(user="bob")
@@ -36,7 +44,7 @@ def reproduce(fleet):
         fleet.run_operator_command("node", "publish", check=False)
         assert wait_until(is_hidden, 10), fleet.search(user="bob").describe()
     fleet.stop_agents("web-1")
-    subprocess.run(["mount", "-o", "remount,rw", directory], check=True)
+    remount_directory(directory, "rw")
     fleet.spawn_pool_agent("web-1")
     is_ready = fleet.wait_until_ready("web-1")
     result = fleet.search(user="bob")
