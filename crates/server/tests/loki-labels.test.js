@@ -45,6 +45,7 @@ const VALUES = new Map([
     ...["\u001b[31mred\u001b[0m", '{"status":500}', "10.0.0.1, 10.0.0.2", "0AF7651916CD43DD8448EB211C80319C"],
   ].map((text) => [text, {}]),
 ]);
+const STACK_TRACE = "java.io.IOException: closed\n\tat a.B.c(B.java:4)";
 const formatTime = (time) => new Date(time).toISOString();
 const createPairs = (random) =>
   Array.from({ length: 1 + random.next(5) }, () => [random.pick(KEYS), random.pick([...VALUES.keys()])]);
@@ -52,11 +53,11 @@ const createPairs = (random) =>
 // A line has its `text`, and the `pairs` that its parser extracts.
 
 function createJsonLine(random, time) {
+  const ending = random.pick(["}", "}", "}", "}", ',"a":}', `}\n${STACK_TRACE}`]);
   // A stack trace continues only an error.
-  const [members, pairs] = [
-    [`"time":"${time}"`, '"level":"error"'],
-    Object.entries({ time, level: "error" }),
-  ];
+  const level = ending.includes("\n") ? "error" : random.pick([undefined, undefined, "info", "error"]);
+  const pairs = Object.entries(level ? { time, level } : { time });
+  const members = pairs.map(([key, value]) => `"${key}":"${value}"`);
   for (const [key, value] of createPairs(random)) {
     const isNumber = /^-?[1-9][\d.e]*\d$/.test(value) && random.next(2);
     const text = isNumber ? value : JSON.stringify(value).replace("ß", "\\u00df").replace("<", "\\u003c");
@@ -65,14 +66,6 @@ function createJsonLine(random, time) {
     members.push(`"${key}":${forms[form]}`);
     if (form === "plain" || form === "object") pairs.push([form === "plain" ? key : `${key}_id`, value]);
   }
-  const ending = random.pick([
-    "}",
-    "}",
-    "}",
-    "}",
-    ',"a":}',
-    "}\njava.io.IOException: closed\n\tat a.B.c(B.java:4)",
-  ]);
   if (ending.startsWith(",")) pairs.push(["__error__", "JSONParserErr"]);
   return { text: `{${members.join(",")}${ending}`, pairs };
 }
@@ -110,8 +103,10 @@ const ENVELOPES = {
 };
 
 function wrapLine(random, envelope, text, time) {
+  // Bug 2222: a stack trace needs the level in its record's first piece.
+  const cutPattern = text.endsWith(STACK_TRACE) ? /(?<=.{55}\w)\w/ : /(?<=.{40}\w)\w/;
   const wrapPieces = (line) => {
-    const cut = random.next(4) === 0 && line.search(/(?<=.{55}\w)\w/);
+    const cut = random.next(4) === 0 && line.search(cutPattern);
     const pieces = cut > 0 ? [line.slice(0, cut), line.slice(cut)] : [line];
     return pieces.map((piece, index) => ENVELOPES[envelope](piece, time, index === pieces.length - 1));
   };

@@ -11,7 +11,8 @@ import { launchBrowser } from "./browser.js";
 import { runCommand, startCommand, stopCommand } from "./cluster.js";
 import { CLIENT_SECRET, logIn, startProvider } from "./provider.js";
 
-const SESSION_SECONDS = 5;
+// The page must load within the session, also on a loaded machine.
+const SESSION_SECONDS = 30;
 const directory = mkdtempSync(join(tmpdir(), "insitu-session-"));
 const getPath = (...names) => join(directory, ...names);
 const commands = [];
@@ -51,9 +52,9 @@ after(async () => {
   rmSync(directory, { recursive: true });
 });
 
-for (const [title, delaySeconds] of [
-  ["Export saves a file within the session", 0],
-  ["after the session's end, Export says that it has failed", SESSION_SECONDS + 1],
+for (const [title, delaySeconds, expected] of [
+  ["Export saves a file within the session", 0, /Exported 1 line/],
+  ["after the session's end, Export says that it has failed", SESSION_SECONDS + 1, /The export failed/],
 ]) {
   test(title, async () => {
     const page = await browser.newPage({ ignoreHTTPSErrors: true });
@@ -69,6 +70,6 @@ for (const [title, delaySeconds] of [
     await button.click();
     await page.locator("#export > :not([aria-busy])").waitFor();
     if (delaySeconds > 0) await setTimeout(3000);
-    assert.match(await page.locator("#export").textContent(), /Exported 1 line|The export failed/);
+    assert.match(await page.locator("#export").textContent(), expected);
   });
 }

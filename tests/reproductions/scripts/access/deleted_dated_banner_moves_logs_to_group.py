@@ -1,10 +1,11 @@
 """2024. A deleted log of `payments` had only a banner with two build times. Each later log of `default` with that
 banner moves to `payments`: its own users lack its lines in `complete` results, and those of `payments` read them.
 
-In the control, the deleted log has another text.
+In the control, the deleted log has another text. With --levels (1970), the banner's lines have a level.
 """
 
 import os
+import sys
 import time
 
 from access_cluster import (
@@ -17,6 +18,8 @@ from access_cluster import (
 
 def check(is_control):
     banner = "2026-05-01T10:00:00Z build of the server\n2026-05-02T10:00:00Z build of the plugin\n"
+    if "--levels" in sys.argv:
+        banner = banner.replace(" build", " INFO build")
     with Cluster({"n1": format_source("pay/*.log", "payments") + format_source("web/*.log")}) as cluster:
         cluster.add_user("developer", "default")
         cluster.add_user("accountant", "payments")

@@ -1,6 +1,7 @@
 """2065. An absence alert fires falsely, without `InsituCoverage`, after a rebuild if no peer has the node's list.
 
 The peers still run 0.4.0. The command calls the absences `possible`, but has no caveat. The control upgrades all nodes.
+With --nodes (2263), the rule selects the two nodes that log its steps.
 """
 
 # needs: previous-binary
@@ -8,6 +9,7 @@ The peers still run 0.4.0. The command calls the absences `possible`, but has no
 
 import os
 import shutil
+import sys
 import time
 
 from connector_cluster import Cluster, format_event, format_rule, format_trace_id, run_check
@@ -35,7 +37,8 @@ def check_behaviour(is_control):
         os.remove(cluster.get_log_path("payment"))
         cluster.append_log("payment", format_event(time.time(), "started", service="payment"))
         cluster.start_agent("payment")
-        rule = format_rule("unpaid", f"traces = '{PATTERN}'\nsettle = '1s'", "count > 0")
+        selection = "nodes = 'node:gateway or node:payment'" * ("--nodes" in sys.argv)
+        rule = format_rule("unpaid", f"traces = '{PATTERN}'\nsettle = '1s'\n{selection}", "count > 0")
         cluster.start_server("--rules", cluster.write_rules(rule))
         state = cluster.wait_for_evaluation("unpaid")
         _, summary = cluster.run_query("traces", PATTERN, "--settle", "1s")

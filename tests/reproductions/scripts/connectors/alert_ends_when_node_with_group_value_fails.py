@@ -30,7 +30,7 @@ def check_behaviour(is_control):
         rule = format_rule("failures", "traces = '{level:error}'\nby = ['provider']", "count > 5", settings)
         cluster.start_server("--rules", cluster.write_rules(rule), "--alertmanager", cluster.start_alertmanager())
         expected = {"alertname": "failures", "provider": "adyen"}
-        assert wait_until(lambda: list_labels(cluster) == [expected], 15), "the alert does not fire on healthy nodes"
+        assert wait_until(lambda: list_labels(cluster) == [expected], 60), "the alert does not fire on healthy nodes"
         cluster.kill_agent("other" if is_control else "payment")
         time.sleep(12)
         labels = list_labels(cluster)

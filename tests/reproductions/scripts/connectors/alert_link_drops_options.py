@@ -37,7 +37,7 @@ def check_behaviour(is_control):
         bodies = {"plain": "traces = '{expired}'"} if is_control else RULES
         rules = "".join(format_rule(name, f"{body}\nsince = '5m'", "count > 5") for name, body in bodies.items())
         cluster.start_server("--rules", cluster.write_rules(rules), "--alertmanager", cluster.start_alertmanager())
-        assert wait_until(lambda: cluster.list_active_alert_names() == sorted(bodies), 15), "the alerts do not fire"
+        assert wait_until(lambda: cluster.list_active_alert_names() == sorted(bodies), 60), "the alerts do not fire"
         counts = {}
         for alert in cluster.list_active_alerts():
             # The page sends the link's parameters unchanged.

@@ -7,39 +7,15 @@ The control asks `serve` directly.
 # seconds: 15
 
 import json
-import shutil
 import signal
-import subprocess
 import time
 import urllib.parse
 import urllib.request
 
-from connector_cluster import OPENER, SERVER_PORT, TOKEN, Cluster, format_event, run_check, wait_until
+from connector_cluster import OPENER, SERVER_PORT, TOKEN, Cluster, format_event, run_check
+from nginx_support import PROXY_PORT, start_proxy
 
-PROXY_PORT = 23200
 TIMEOUT = 5
-
-
-def start_proxy(cluster):
-    temporary_paths = "".join(
-        f"{name}_temp_path {cluster.root}/{name};" for name in ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
-    )
-    with open(f"{cluster.root}/nginx.conf", "w") as file:
-        file.write(
-            f"daemon off; master_process off; pid {cluster.root}/nginx.pid; events {{}}"
-            f"http {{ access_log off; {temporary_paths} server {{ listen {cluster.address}:{PROXY_PORT};"
-            f"location / {{ proxy_pass http://{cluster.address}:{SERVER_PORT}; }} }} }}"
-        )
-    command = [shutil.which("nginx"), "-c", f"{cluster.root}/nginx.conf", "-e", f"{cluster.root}/nginx.stderr"]
-    cluster.processes.append(subprocess.Popen(command))
-
-    def is_listening():
-        try:
-            return cluster.send_request("/", port=PROXY_PORT)[0] == 200
-        except OSError:
-            return False
-
-    assert wait_until(is_listening, 10), "nginx did not start"
 
 
 def has_line_in_time(cluster, port, **parameters):

@@ -1,11 +1,13 @@
 """2062. A machine that is restored from a disk snapshot has no gap for the logs since then.
 
 The snapshot has the state directory and the logs. The control restores only the logs, and deletes the state.
+With --regrown (1968), the restored log grows beyond its listed length before the agent starts.
 """
 
 # seconds: 80
 
 import shutil
+import sys
 import time
 
 from connector_cluster import Cluster, format_event, format_trace_id, run_check
@@ -33,6 +35,8 @@ def check_behaviour(is_control):
             if name == "logs" or not is_control:
                 shutil.copytree(f"{cluster.root}/snapshot/{name}", f"{cluster.root}/{name}/payment")
         cluster.append_log("payment", format_event(time.time(), "started", service="payment"))
+        if "--regrown" in sys.argv and not is_control:
+            cluster.append_log("payment", format_event(time.time(), "polling", service="payment") * 50)
         cluster.start_agent("payment")
         time.sleep(5)
         (trace,), _ = cluster.run_query("trace", format_trace_id(1))

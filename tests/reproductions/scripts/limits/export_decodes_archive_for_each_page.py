@@ -16,11 +16,6 @@ from limit_cluster import Cluster, describe_result, format_event, format_trace_i
 LINE_COUNT, MAX_PASS_COUNT = 300_000, 10
 
 
-def read_input_bytes(pid):
-    with open(f"/proc/{pid}/io") as file:
-        return int(file.readline().split()[1])
-
-
 def reproduce(is_control):
     with Cluster(["node"]) as cluster:
         path, start = cluster.get_log_path("node", "app.log.1"), time.time() - 1800
@@ -33,11 +28,10 @@ def reproduce(is_control):
         archive_bytes = os.path.getsize(path + (".gz" if is_control else ".xz"))
         cluster.start_agents()
         cluster.wait_until_indexed()
-        pid = cluster.processes["node"].pid
-        first_input_bytes = read_input_bytes(pid)
+        first_input_bytes = cluster.get_input_bytes("node")
         result = cluster.run_query("search", "served", "--limit", "all")
         assert result["record_count"] == LINE_COUNT, describe_result(result)
-        pass_count = (read_input_bytes(pid) - first_input_bytes) / archive_bytes
+        pass_count = (cluster.get_input_bytes("node") - first_input_bytes) / archive_bytes
     print(f"observed: the export read {pass_count:.1f} times the archive in {result['seconds']:.1f} s")
     return pass_count > MAX_PASS_COUNT
 

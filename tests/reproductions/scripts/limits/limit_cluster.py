@@ -188,6 +188,10 @@ class Cluster:
     def get_resident_mb(self, name):
         return read_status_field(self.processes[name].pid, "VmRSS") // 1024
 
+    def get_input_bytes(self, name):
+        with open(f"/proc/{self.processes[name].pid}/io") as file:
+            return int(file.readline().split()[1])
+
     def get_cpu_seconds(self, name):
         with open(f"/proc/{self.processes[name].pid}/stat") as file:
             fields = file.read().rsplit(")", 1)[1].split()

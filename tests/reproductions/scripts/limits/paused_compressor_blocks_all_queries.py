@@ -17,11 +17,6 @@ from limit_cluster import Cluster, describe_result, format_event, format_time, f
 LINE_COUNT, PAUSE_COUNT, PAUSE_SECONDS = 1_500_000, 2, 7
 
 
-def read_input_bytes(pid):
-    with open(f"/proc/{pid}/io") as file:
-        return int(file.readline().split()[1])
-
-
 def reproduce(is_control):
     with Cluster(["node"]) as cluster:
         path, start = cluster.get_log_path("node", "app.log.1"), time.time() - 3000
@@ -39,9 +34,9 @@ def reproduce(is_control):
         archive = subprocess.run(["xz", "-0", "-T4", "-c", path], capture_output=True, check=True).stdout
         cluster.start_agents()
         cluster.wait_until_indexed()
-        pid, durations, step_count = cluster.processes["node"].pid, [], PAUSE_COUNT * PAUSE_SECONDS
+        durations, step_count = [], PAUSE_COUNT * PAUSE_SECONDS
         with open(path + ".xz", "wb", buffering=0) as file:
-            position, first_input_bytes = file.write(archive[: len(archive) * 8 // 10]), read_input_bytes(pid)
+            position, first_input_bytes = file.write(archive[: len(archive) * 8 // 10]), cluster.get_input_bytes("node")
             for step in range(step_count):
                 if is_control or step % PAUSE_SECONDS == 0:
                     position += file.write(archive[position : position + len(archive) // 100])
@@ -50,7 +45,7 @@ def reproduce(is_control):
                     assert result["count"]["total"] == 1, describe_result(result)
                     durations.append(result["seconds"])
                     time.sleep(0.22)
-        pass_count = (read_input_bytes(pid) - first_input_bytes) / position
+        pass_count = (cluster.get_input_bytes("node") - first_input_bytes) / position
     print(
         f"observed: the agent read {pass_count:.1f} times the unfinished archive; queries took "
         f"{sorted(durations)[len(durations) // 2]:.2f} s, and at most {max(durations):.2f} s"

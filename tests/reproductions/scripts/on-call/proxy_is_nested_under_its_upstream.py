@@ -51,4 +51,5 @@ def check_behavior(is_control):
 
 
 if __name__ == "__main__":
-    run_script(check_behavior)
+    # Envoy logs no span ID, and a graph with inferred calls is never exact.
+    run_script(check_behavior, allowed_control_marks=["inexact"])

@@ -1,6 +1,8 @@
 """Runs `insitu serve --rules` on a fleet of fleet_support with an ephemeral pool, and reads its alerts."""
 
+import itertools
 import json
+import threading
 import time
 import urllib.request
 
@@ -26,6 +28,22 @@ def write_traces(fleet, machine, first_index, count, **fields):
     """Appends one event for each of `count` traces, dated now."""
     events = [{"trace_id": f"{0xABC0000 + first_index + index:08x}" * 4, **fields} for index in range(count)]
     write_log(fleet.get_log_path(machine), events, time.time() - count / 1000)
+
+
+def start_writer(fleet, write):
+    """Calls `write(index)` now and twice a second, so that a short window has events however late it is evaluated."""
+    is_finished = threading.Event()
+
+    def repeat_writes():
+        for index in itertools.count(1):
+            if is_finished.wait(0.5):
+                return
+            write(index)
+
+    write(0)
+    thread = threading.Thread(target=repeat_writes)
+    thread.start()
+    fleet.cleanups += [thread.join, is_finished.set]
 
 
 def start_alert(fleet, body, condition):

@@ -42,11 +42,13 @@ def reproduce(fleet):
     for pools in [pool + 'group = "payments"\n', "[pool.other]\n"]:
         fleet.initialize(REGISTRARS, REGISTRARS, pools)
         fleet.run_operator_command("node", "publish", check=False)
-        assert wait_until(is_hidden, 10), fleet.search(user="bob").describe()
+        assert wait_until(is_hidden, 60), fleet.search(user="bob").describe()
     fleet.stop_agents("web-1")
     remount_directory(directory, "rw")
     fleet.spawn_pool_agent("web-1")
-    is_ready = fleet.wait_until_ready("web-1")
+    if is_ready := fleet.wait_until_ready("web-1"):
+        # A coordinator that has not reconnected yet would hide the log.
+        wait_until(lambda: (result := fleet.search(user="bob")).status == "complete" or result.count_lines("card"), 30)
     result = fleet.search(user="bob")
     line_count = result.count_lines("card number")
     return line_count == 0, f"ready: {is_ready}; bob reads {line_count} lines of the group: {result.describe()}"

@@ -7,7 +7,7 @@ The control terminates no machine.
 
 import time
 
-from alert_support import deploy_pool, start_alert, terminate_machine, wait_for_evaluation
+from alert_support import deploy_pool, start_alert, start_writer, terminate_machine, wait_for_evaluation
 from fleet_support import IS_CONTROL, run_reproduction, write_log
 
 
@@ -15,9 +15,13 @@ def reproduce(fleet):
     machines = ["web-1", "web-2"]
     deploy_pool(fleet, *machines)
     start_alert(fleet, "search = 'heartbeat'\nby = ['node']\nsince = '5s'", "count < 1")
-    for index in range(5):
+
+    def write_heartbeats(_):
         for machine in machines:
             write_log(fleet.get_log_path(machine), ["heartbeat"], time.time())
+
+    start_writer(fleet, write_heartbeats)
+    for index in range(5):
         state = wait_for_evaluation(fleet)
         if index == 0 and not IS_CONTROL:
             terminate_machine(fleet, machines.pop())

@@ -19,11 +19,18 @@ def check_behaviour(is_control):
     fleet = create_single_node(['paths = ["/var/log/journal/*/*.journal"]'])
     fleet.start_agent()
     follower = subprocess.Popen(fleet.build_command("search", "failed", "--follow"), stdout=subprocess.PIPE)
-    time.sleep(1)
+
+    def send_until_printed(message):
+        journald.send_entry(MESSAGE=message)
+        if not any(message.encode() in line for line in follower.stdout):
+            raise RuntimeError(f"the follower has exited without {message!r}")
+
+    send_until_printed("the first row failed")
     for number in range(9000 if is_control else 11000):
         journald.send_entry(MESSAGE=f"row {number} loaded")
+    send_until_printed("the last row failed")
     time.sleep(4)
-    journald.send_entry(MESSAGE="one request failed")
+    send_until_printed("one request failed")
     for _ in range(10):
         time.sleep(0.2)
         journald.send_entry(MESSAGE="heartbeat")
@@ -32,11 +39,11 @@ def check_behaviour(is_control):
     if result.exit_code != 0:
         raise RuntimeError(f"a search has a gap too: {result.describe()}")
     follower.send_signal(signal.SIGINT)
-    summary = json.loads(follower.communicate()[0].splitlines()[-1])
+    summary = json.loads(follower.stdout.readlines()[-1])
     return (
         summary["status"] == "complete",
         "complete, like a search",
-        f"{summary['status']}, exit code {follower.returncode}, notices {summary['notices']}",
+        f"{summary['status']}, exit code {follower.wait()}, notices {summary['notices']}",
     )
 
 

@@ -20,7 +20,9 @@ def check_behaviour(is_control):
         os.utime(cluster.get_log_path("checkout-1", "app.log.1"), (start / SECOND,) * 2)
         cluster.append_lines("checkout-1", [format_event(start + 5 * MINUTE, "checkout", "idle")])
         cluster.append_lines("worker-1", [format_event(later, "worker", "failed", "error", request_id=REQUEST_ID)])
-        cluster.append_lines("payment-1", [format_event(later, "payment", "declined", "error", trace_id=trace_id)])
+        # Errors that are within the skew bound of each other would both be marked as possibly first.
+        declined = format_event(later + 2 * SECOND, "payment", "declined", "error", trace_id=trace_id)
+        cluster.append_lines("payment-1", [declined])
         cluster.start_agents()
         (before,), _ = cluster.run_query("traces", "{level:error}")
         if len(before["events"]) != 3:
