@@ -6,7 +6,7 @@ If a restored check fails, the system needs the fix.
 It covers 6546b53d..b5c7ac9a, and three changes that were not merged yet: 3e87dea8 (first errors), 64876836 (Loki's API and saved results) and 986b656f (liveness).
 The oracles of first errors and durations were also compared with 7a553fae. Line numbers are those of 0e2820eb, unless another commit is named.
 
-Items 2 to 5 were then restored. Items 1 (bug 1444), 6 and 7 remain.
+Items 2 to 5 were then restored. [A second review](#second-review) checked that, and items 6 and 7 followed. Item 1 (bug 1444) remains in part.
 
 ## LOOSER
 
@@ -103,3 +103,23 @@ But JSON lines without a level, or below `error`, are no longer compared. **Edit
 - The remainders 2202 (of 1401) and 2204 (of 1582) have priority 3, and their originals had 1. Both omit lines without a gap, which from a rarer trigger is priority 2. 2201 (of 1435, priority 2) is flagged `partial`, so 3 is defensible.
 - 1925 stays open for other compressors. Its script moved to `fixed_scripts`, so the remainder has no expected-to-fail test.
 - The new scripts of the fixed bugs 2122, 2123 and 2125 have `varies: latency`, so they cannot fail CI.
+
+## Second review
+
+Another model, which had written none of these changes, read them at 4676bf49.
+
+| Change | Verdict |
+| --- | --- |
+| Item 1, the oracle of first errors | **Still looser than 7a553fae.** Fallbacks no longer count, and a gap needs errors in different groups. But `SUCCESS_HINT` is unchanged, so `true`, `ok` or a timestamp's milliseconds from 200 to 399 still pass for a success, and groups.rs lets a service's own success excuse its error. Bug 1444 stays open |
+| Item 2, `may_have_evidence` and `may_be_recovered` | Restored as proposed. The exception for a retry uses the same loose `SUCCESS_HINT`, and does not require the retry to be of that service |
+| Item 3, the duration oracle | Restored, with the proposed formula |
+| Item 4, `call_trees` | Restored. Every seed runs with whole logs and without failed retries, and the new cases are additional. The bound on later candidates is stricter |
+| Item 5, the clock history | Restored: two exact values, and the mirror test. The value -8,371 is what the code gives, without a derivation |
+| Item 6, nginx | Was still skipped. CI now installs it. The script's limit of 5 s is unchanged: the fix takes 0.04 to 0.16 s, and 0.4.0 takes 9.5 to 15 s |
+| Item 7, loki-labels.test.js | Was still looser. Now only a line with a stack trace has to be an error with a later cut. The others have no level, `info` or `error`, and the earlier cut. It passes |
+| The Istio lines of inputs-field.txt | As strict, and right. Each time is its line's start plus its duration plus 1 ms: 01.100 + 4, 02.100 + 1,062, 04.100 + 15,000 and 20.100 + 10,001. The old ones were the runtime's flushes |
+| The sleep in `groups_and_write_times_survive_a_rollback` | As strict about the rollback: both times are still exact. It avoids a listing within 500 ms of the write, whose early time is the open bug 2341. A longer delay cannot fail it |
+| crates/join/src/span_tests.rs | It is no test. It is the product's evaluation of `>`, `>>` and `span_duration` |
+| investigation.test.js | Stricter. It asserted 60 traces for a group of 40, which was bug 1440, and now asserts 40 in both places |
+| The undo of 418 | Its test is expected to fail again, and the bug is open. The removed unit test had only the removed code as its subject |
+| session-end.test.js | Was too loose: both cases accepted both a saved file and a failure. Each now has its own text |

@@ -19,6 +19,8 @@ from limit_cluster import Cluster, describe_result, format_request_id, format_ti
 
 HAS_DEFAULT_MEMORY = "--small" not in sys.argv
 REQUEST_COUNT, LOG_SECONDS, QUERY_COUNT = 1_200_000 if HAS_DEFAULT_MEMORY else 240_000, 2400, 3
+# A quarter of the default timeout.
+MAX_WAIT_SECONDS = 15
 
 
 def write_logs(cluster, start):
@@ -57,7 +59,10 @@ def reproduce(is_control):
     print(f"expected: {QUERY_COUNT} complete results with {REQUEST_COUNT} matches")
     for result in results:
         print(f"observed: {describe_result(result)}")
-    return any(result["status"] != "complete" or result["count"]["total"] != REQUEST_COUNT for result in results)
+    failures = [it for it in results if it["status"] != "complete" or it["count"]["total"] != REQUEST_COUNT]
+    if failures and all(it["status"] == "truncated" and it["seconds"] > MAX_WAIT_SECONDS for it in failures):
+        raise RuntimeError(f"the other queries held the memory for over {MAX_WAIT_SECONDS} s")
+    return bool(failures)
 
 
 run_main(reproduce)
