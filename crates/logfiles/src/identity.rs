@@ -35,7 +35,7 @@ use std::ffi::OsStr;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-/// Bounds on the write history of a file that starts with a time, and of one that does not. A span has 32 bytes.
+/// Bounds on the write history of a file that starts with a time, and of one that does not. A span has 40 bytes.
 const MAX_DATED_SPAN_COUNT: usize = 32;
 const MAX_UNDATED_SPAN_COUNT: usize = 512;
 /// Growth alone rewrites the state file at most once in this many microseconds.
@@ -143,7 +143,7 @@ impl Identity {
         let previous_time = history.get_write_time(u64::MAX);
         history.record_clock_step(file.get_used_size(), modified, file.stamp.changed / 1000);
         let is_new_span = history.add_listing(file.get_used_size(), modified, max_span_count);
-        if is_new_span && !is_dated {
+        if is_new_span {
             let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
             history.backdate_last_span(now.as_micros() as i64);
         }

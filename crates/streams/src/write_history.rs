@@ -4,7 +4,7 @@
 //! first listed, so an event without a timestamp keeps its time while the file grows.
 
 use crate::{MINUTE, Micros, SECOND};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::ops::Range;
 
 /// Growth within this time of a span's `time` extends that span. It is the resolution of a write time.
@@ -29,9 +29,42 @@ struct Span {
     time: Micros,
     /// The modification time in the listing before that one, or `Micros::MIN`.
     previous_time: Micros,
+    /// How long before `time` the events of that listing are dated, except its last.
+    #[serde(skip)]
+    backdate: Micros,
+}
+
+/// The stored layout has no `backdate`, so a span with one is stored twice: first with its earlier time. Earlier releases
+/// then read the second copy.
+fn serialize_spans<S: Serializer>(spans: &[Span], serializer: S) -> Result<S::Ok, S::Error> {
+    let mut stored = Vec::with_capacity(2 * spans.len());
+    for &span in spans {
+        let time = span.get_backdated_time();
+        stored.extend((time < span.time).then_some(Span { time, ..span }));
+        stored.push(span);
+    }
+    stored.serialize(serializer)
+}
+
+fn deserialize_spans<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Span>, D::Error> {
+    let mut spans = Vec::<Span>::deserialize(deserializer)?;
+    spans.dedup_by(|span, earlier| {
+        let is_copy = (span.start, span.listed_length) == (earlier.start, earlier.listed_length);
+        if is_copy {
+            span.backdate = span.time.saturating_sub(earlier.time);
+            *earlier = *span;
+        }
+        is_copy
+    });
+    spans.shrink_to_fit();
+    Ok(spans)
 }
 
 impl Span {
+    fn get_backdated_time(&self) -> Micros {
+        (self.time.saturating_sub(self.backdate)).max(self.previous_time.min(self.time))
+    }
+
     fn get_idle_time(&self) -> Micros {
         self.time.saturating_sub(self.previous_time)
     }
@@ -41,6 +74,7 @@ impl Span {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteHistory {
     /// Never empty. Ascending, and the first starts at offset 0.
+    #[serde(serialize_with = "serialize_spans", deserialize_with = "deserialize_spans")]
     spans: Vec<Span>,
     /// Of the last listing.
     length: u64,
@@ -55,6 +89,7 @@ impl WriteHistory {
             listed_length: length,
             time: modified,
             previous_time: Micros::MIN,
+            backdate: 0,
         };
         WriteHistory {
             spans: vec![span],
@@ -91,6 +126,7 @@ impl WriteHistory {
                 listed_length: length,
                 time: modified,
                 previous_time: self.modified.min(modified),
+                backdate: 0,
             });
         }
         self.length = self.length.max(length);
@@ -108,27 +144,22 @@ impl WriteHistory {
         is_new_span
     }
 
-    /// Dates the span that a listing at `now` has just added at least [`MIN_SPAN_AGE`] before that listing. A window that
-    /// has ended just before the listing then has the span's earlier lines, although the file has grown since.
+    /// Dates the events that a listing at `now` has just added at least [`MIN_SPAN_AGE`] before that listing. A window that
+    /// has ended just before the listing then has them, although the file has grown since. The last one keeps the
+    /// modification time, which is exact for it.
     pub fn backdate_last_span(&mut self, now: Micros) {
         if let [_, .., span] = &mut self.spans[..]
             && span.time <= now
         {
-            span.time = span.time.min(now - MIN_SPAN_AGE).max(span.previous_time);
+            let time = (now - MIN_SPAN_AGE).clamp(span.previous_time.min(span.time), span.time);
+            span.backdate = span.time - time;
         }
     }
 
-    /// Whether an event from `offset` on can have a write time, although a timestamp precedes it.
-    pub fn may_have_late_write_time(&self, offset: u64) -> bool {
-        let spans = self.spans.iter().rev();
-        let count = self.spans.len() + 1 - self.spans.partition_point(|span| span.start <= offset);
-        (spans.take(count)).any(|span| span.get_idle_time() > MAX_INHERITED_AGE / 2)
-    }
-
-    /// The offset and the earliest time of the bytes that may have been written before `time`, but have a later write time.
-    pub fn find_bytes_around(&self, time: Micros) -> Option<(u64, Micros)> {
-        let span = self.spans.iter().find(|span| span.time >= time)?;
-        (span.previous_time < time).then_some((span.start, span.previous_time))
+    /// The earliest time of the events that may have been written before `time`, but have a later write time.
+    pub fn find_events_around(&self, time: Micros) -> Option<Micros> {
+        let span = (self.spans.iter()).find(|span| span.get_backdated_time() >= time)?;
+        (span.previous_time < time).then_some(span.previous_time)
     }
 
     /// The time from the first write time to the last.
@@ -162,6 +193,15 @@ impl WriteHistory {
         self.find_span(offset).time
     }
 
+    /// The write time of `bytes`, one event.
+    pub fn get_event_time(&self, bytes: Range<u64>) -> Micros {
+        let span = self.find_span(bytes.start);
+        match bytes.end < span.listed_length {
+            true => span.get_backdated_time(),
+            false => span.time,
+        }
+    }
+
     /// The earliest and the latest time at which `bytes`, one event, can have been written. `modified` is the file's
     /// present modification time, which alone dates the bytes that no listing has seen in a plain file.
     pub fn bound_write_time(&self, bytes: Range<u64>, modified: Micros) -> (Micros, Micros) {
@@ -192,22 +232,21 @@ impl WriteHistory {
         (earliest, latest)
     }
 
-    /// The write time of the event at `offset`, which has no timestamp, if that is known to be well after
+    /// Whether the event at `offset`, which has no timestamp, is known to have been written well after
     /// `previous_timestamp`, the last one before it.
     ///
     /// `is_in_undated_tail(length)` tells whether the event is among the last before `length`, none of which has a
     /// timestamp. A modification time dates those events, however long the file was not listed.
-    pub fn find_late_write_time(
+    pub fn has_late_write_time(
         &self,
         offset: u64,
         previous_timestamp: Micros,
         is_in_undated_tail: impl FnOnce(u64) -> bool,
-    ) -> Option<Micros> {
+    ) -> bool {
         let span = self.find_span(offset);
-        let is_late = span.time.saturating_sub(previous_timestamp) > MAX_INHERITED_AGE
+        span.time.saturating_sub(previous_timestamp) > MAX_INHERITED_AGE
             && (previous_timestamp <= span.previous_time + MAX_TIMESTAMP_LEAD
-                || offset < span.listed_length && is_in_undated_tail(span.listed_length));
-        is_late.then_some(span.time)
+                || offset < span.listed_length && is_in_undated_tail(span.listed_length))
     }
 
     /// The offsets strictly inside `range` at which writing resumed after a pause of minutes, or of seconds if
@@ -240,17 +279,22 @@ mod tests {
 
     const HOUR: Micros = 60 * MINUTE;
 
-    /// Bug 1903.
+    /// Bugs 1903 and 2341.
     #[test]
     fn lines_from_before_a_listing_are_dated_before_it() {
         let mut history = WriteHistory::new(0, HOUR);
         for index in 1..200 {
             let now = HOUR + index * 170_000;
-            if history.add_listing(index as u64, now, 512) {
+            if history.add_listing(2 * index as u64, now, 512) {
                 history.backdate_last_span(now);
             }
-            let time = history.get_write_time(index as u64 - 1);
+            let (length, is_new) = (2 * index as u64, history.get_write_time(u64::MAX) == now);
+            let time = history.get_event_time(length - 2..length - 1);
             assert!(now - SECOND < time && time <= now - 170_000);
+            let last_time = history.get_event_time(length - 1..length);
+            assert_eq!(last_time, if is_new { now } else { time });
+            let stored = postcard::to_vec(&history).unwrap();
+            assert_eq!(postcard::from_bytes::<WriteHistory>(&stored).unwrap(), history);
         }
     }
 
@@ -331,7 +375,8 @@ mod tests {
             (150, 20 * HOUR, false, None),
             (150, 20 * HOUR, true, Some(50 * HOUR)),
         ] {
-            let time = history.find_late_write_time(offset, previous_timestamp, |_| is_in_tail);
+            let is_late = history.has_late_write_time(offset, previous_timestamp, |_| is_in_tail);
+            let time = is_late.then(|| history.get_event_time(offset..offset + 1));
             assert_eq!(time, expected, "{offset} {previous_timestamp}");
         }
     }

@@ -56,13 +56,7 @@ impl NodeSnapshot {
         if file.head.first_time.is_none() || generation.is_compressed {
             return Some(listed_length);
         }
-        let writer_lead = self.measure_writer_lead(file);
-        if writer_lead.is_none()
-            && !(generation.write_history).may_have_late_write_time(listed_length)
-        {
-            return Some(listed_length);
-        }
-        let late_time = start_time.saturating_add(writer_lead.unwrap_or(0));
+        let late_time = start_time.saturating_add(self.measure_writer_lead(file).unwrap_or(0));
         let is_late = |locator: &Locator| get_earliest_time(locator) >= late_time;
         LocatorFinder::new(self).find_offset((file_index, listed_length), is_late)
     }
@@ -107,11 +101,7 @@ impl NodeSnapshot {
     pub(super) fn set_window_end(&self, end: Micros) {
         for file in &self.files {
             let generation = &file.content.generation;
-            let history = &generation.write_history;
-            if generation.modified >= end
-                && let Some((offset, _)) = history.find_bytes_around(end)
-                && (file.head.first_time.is_none() || history.may_have_late_write_time(offset))
-            {
+            if generation.modified >= end && generation.write_history.find_events_around(end).is_some() {
                 let window = Window::at(end).unite(Window::at(generation.modified));
                 file.late_write_times.get_or_init(|| window);
             }
@@ -139,7 +129,7 @@ impl NodeSnapshot {
                     )
             };
             let history = &file.content.generation.write_history;
-            if let Some((_, since)) = history.find_bytes_around(late.since)
+            if let Some(since) = history.find_events_around(late.since)
                 && selection.steps.iter().any(has_match)
             {
                 self.add_ambiguous_gap(file, Window { since, ..late }, UNDATED_DETAIL);

@@ -211,3 +211,50 @@ fn undated_line_that_may_precede_the_end_of_the_window_is_a_gap() {
         );
     }
 }
+
+/// Bugs 2349, 2350 and 2341, for each kind of first line, idle time and number of lines around the query's start.
+#[test]
+fn undated_line_on_disk_at_the_start_is_returned_or_a_gap_only_on_a_late_node() {
+    for case in 0..4 * 3 * 2 * 3 {
+        let logs = tempfile::tempdir().unwrap();
+        let path = logs.path().join("app.log");
+        let idle_time = [2 * SECOND, 8 * SECOND, 2 * MINUTE][case / 4 % 3];
+        let early_count = [1, 5][case / 12 % 2];
+        let (delay, has_until) = [(0, true), (3 * SECOND, true), (3 * SECOND, false)][case / 24];
+        let previous_time = get_current_time() - delay - idle_time;
+        let first_text = match case % 4 {
+            0 => "first\n".into(),
+            1 => "order 4000000001\n".into(),
+            2 => format_line(previous_time - HOUR, "first"),
+            _ => format!("{{\"time\":\"{}\"}}\n", format_utc(previous_time - HOUR)),
+        };
+        append_text(&path, &first_text, previous_time - MINUTE);
+        let store = open_scanning(logs.path());
+        store.open_snapshot(Arc::default());
+        append_text(&path, "INFO previous\n", previous_time);
+        store.open_snapshot(Arc::default());
+        let start = get_current_time() - delay;
+        append_text(&path, &"INFO early\n".repeat(early_count), start - 1);
+        let modified = get_current_time();
+        append_text(&path, "INFO late\n", modified);
+
+        let (snapshot, mut window) = (store.open_snapshot(Arc::default()), Window::ALL);
+        let now = get_current_time();
+        if has_until {
+            window.until = start;
+            snapshot.check_window_end(start);
+        } else {
+            snapshot.exclude_late_lines(&LateLines {
+                window: Window::at(now).widen(delay - SECOND / 2, 0),
+                listed_lengths: snapshot.list_earlier_lengths(now - start),
+            });
+        }
+        let is_whole = find_lines(&*snapshot, "early", window, 0).0 == early_count as u64;
+        let has_gap = has_ambiguous_gap(&*snapshot);
+        assert!(is_whole || has_gap, "case {case}");
+        assert!(!has_gap || now - start >= SECOND / 2, "case {case}");
+        let snapshot = store.open_snapshot(Arc::default());
+        let (_, keys) = find_lines(&*snapshot, "late", Window::ALL, 1);
+        assert_eq!(keys[0].time, modified, "case {case}");
+    }
+}

@@ -127,12 +127,13 @@ impl EventDater {
         let offset = located.locator.offset;
         let content = &self.content;
         let history = &content.generation.write_history;
+        let get_event_time = || history.get_event_time(offset..located.locator.frames.end);
         if located.event.time_source == TimeSource::Modified {
             // The event precedes the file's first timestamp, if there is one.
             let first_time = content.first_time.unwrap_or(Micros::MAX);
-            return Some(history.get_write_time(offset).min(first_time));
+            return Some(get_event_time().min(first_time));
         }
-        history.find_late_write_time(offset, located.event.time, |end| {
+        let is_late = history.has_late_write_time(offset, located.event.time, |end| {
             if end - offset >= TAIL_BYTES as u64 {
                 return false;
             }
@@ -143,7 +144,8 @@ impl EventDater {
                 (end, start)
             };
             offset >= self.undated_tail.get_or_insert_with(read_tail).1
-        })
+        });
+        is_late.then(get_event_time)
     }
 }
 
