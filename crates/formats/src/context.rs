@@ -20,6 +20,7 @@ use crate::time::review::{TimeEvidence, TimeSample};
 use crate::time::suffix::{
     Evidence, SuffixRules, find_ambiguous_abbreviation, find_next_word, is_civil_offset,
 };
+use crate::time::tai::has_true_tai;
 use crate::time::timestamp::{Timestamp, Zone};
 use crate::{Format, Role, text};
 use bumpalo::Bump;
@@ -231,6 +232,7 @@ impl FileLayout {
         let number = find_number_after_time(&headers);
         layout.offset_before_message = number.and_then(|number| number.zone_offset);
         layout.header_rules.suffixes = SuffixRules {
+            has_true_tai: has_true_tai(&timestamps),
             half_day: weigh_suffix(&timestamps, 0),
             zone: match number {
                 Some(NumberAfterTime {

@@ -20,6 +20,8 @@ use xxhash_rust::xxh3::xxh3_64;
 const MIN_USUAL_COUNT: usize = 2;
 /// Words on fewer events may be the ID of the only request so far.
 const MIN_PLACEHOLDER_COUNT: usize = 8;
+/// Shorter IDs may be counters, whose length varies.
+const MIN_HEX_ID_BYTES: usize = 16;
 /// An event with more candidates is a batch or a dump, which says nothing about the logger.
 const MAX_CANDIDATE_COUNT: usize = 16;
 
@@ -75,6 +77,8 @@ struct ValueForm {
     has_digits: bool,
     /// The hash of the words that most events have.
     placeholder: Option<u64>,
+    /// The length of several hex IDs, and of all but one, which may be cut.
+    hex_length: Option<usize>,
 }
 
 impl Profile {
@@ -126,6 +130,15 @@ impl Profile {
             _ if form.has_digits || !may_be_random_words(candidate.id) => Verdict::Other,
             _ => Verdict::Undecided,
         }
+    }
+
+    pub(crate) fn has_fixed_id_length(&self) -> bool {
+        self.forms.iter().any(|form| form.hex_length.is_some())
+    }
+
+    /// Whether `id` is shorter than the file's hex IDs of its role, which have one length.
+    pub(crate) fn is_short_id(&self, id: &[u8], is_trace: bool) -> bool {
+        Some(id.len()) < self.forms[usize::from(is_trace)].hex_length
     }
 
     /// Whether the logger writes an ID in its messages.
@@ -315,7 +328,18 @@ impl Census {
         let mut words = word_counts.iter();
         let placeholder = words
             .find(|&(_, &count)| count >= MIN_PLACEHOLDER_COUNT && 2 * count > self.event_count);
+        let max_length = ids.iter().map(Vec::len).max();
+        let is_whole = |id: &&Vec<u8>| {
+            Some(id.len()) == max_length
+                && id
+                    .iter()
+                    .all(|&byte| byte.is_ascii_hexdigit() || byte == b'-')
+        };
+        let whole_count = ids.iter().filter(is_whole).count();
         ValueForm {
+            hex_length: max_length.filter(|&length| {
+                length >= MIN_HEX_ID_BYTES && whole_count >= MIN_USUAL_COUNT.max(ids.len() - 1)
+            }),
             common: IdForm::find_common(ids).map(|(form, is_certain)| {
                 (
                     form,

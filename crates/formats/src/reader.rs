@@ -390,8 +390,15 @@ impl TextParser<'_> {
             envelope.add_fields(&mut record);
         }
         let SkeletonCache { table, admission } = self.skeletons;
-        let key = admission
-            .count_text(text)
+        let may_have_cut_id = location.frame.text_end == location.frame.range.end
+            && self
+                .classifier
+                .format
+                .context
+                .layout
+                .profile
+                .has_fixed_id_length();
+        let key = (admission.count_text(text) && !may_have_cut_id)
             .then(|| table.create_key(&record, text))
             .flatten();
         let skeleton = key.and_then(
@@ -412,6 +419,11 @@ impl TextParser<'_> {
                 .layout
                 .prevalent_names
                 .apply(&mut record, &self.classifier.format);
+            if may_have_cut_id
+                && (location.parts.last()).is_some_and(|part| part.end == location.frame.text_end)
+            {
+                record.remove_cut_id(text, &self.classifier.format);
+            }
             record.resolve_ids(&self.classifier.format);
             if record.envelope.is_some() {
                 record.mark_pod_mentions();

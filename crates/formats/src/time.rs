@@ -13,4 +13,5 @@ pub mod resolution;
 pub mod review;
 pub mod suffix;
 pub mod syslog_time;
+pub mod tai;
 pub mod timestamp;

@@ -143,9 +143,15 @@ impl Identity {
         let previous_time = history.get_write_time(u64::MAX);
         history.record_clock_step(file.get_used_size(), modified, file.stamp.changed / 1000);
         let is_new_span = history.add_listing(file.get_used_size(), modified, max_span_count);
-        if is_new_span {
-            let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
-            history.backdate_last_span(now.as_micros() as i64);
+        // In a dated log, undated lines after a pause are mostly the output of a crash, which is one write.
+        if is_new_span && !(is_dated && history.has_resumed_after_pause()) {
+            let now = std::time::UNIX_EPOCH
+                .elapsed()
+                .unwrap_or_default()
+                .as_micros() as i64;
+            // The change time is the earliest at which a listing can have seen the write, and the same for each reader.
+            let change_time = modified.max(file.stamp.changed / 1000);
+            history.backdate_last_span(if is_dated { now.min(change_time) } else { now });
         }
         if is_new_span && modified / HISTORY_SAVE_INTERVAL != previous_time / HISTORY_SAVE_INTERVAL
         {

@@ -338,7 +338,13 @@ impl Observer for FileObserver<'_> {
             };
             observation.fingerprints.push(fingerprint.clone());
             match screen_file(member, files.get_name(), &fingerprint) {
-                Ok(FileKind::Log) if is_shredded(member, &fingerprint, &files.members) => {}
+                Ok(FileKind::Log)
+                    if is_shredded(
+                        member,
+                        &fingerprint,
+                        &files.members,
+                        previous.map(Arc::as_ref),
+                    ) => {}
                 Ok(FileKind::Log) => observation.contents.push((member_index, fingerprint)),
                 Ok(FileKind::Skipped(cause)) => observation.add_skipped_file(member, cause),
                 Ok(FileKind::Other) => {}

@@ -5,7 +5,9 @@ use crate::decode::{Compression, MAGIC_LENGTH};
 use crate::discovery::Member;
 use crate::error::ReadError;
 use crate::fingerprint::Fingerprint;
+use crate::identity::find_identity;
 use crate::names::{has_compression_extension, strip_log_extension};
+use crate::reconcile::StreamState;
 use regex::bytes::Regex;
 use std::ffi::OsStr;
 use std::sync::LazyLock;
@@ -71,8 +73,23 @@ pub(crate) fn screen_file(
     )
 }
 
-/// Whether `member` has no text beside its archive among `members`, as logrotate's `shred` leaves it before the deletion.
-pub(crate) fn is_shredded(member: &Member, fingerprint: &Fingerprint, members: &[Member]) -> bool {
+/// Whether `member` has no text, as logrotate's `shred` leaves it before the deletion: beside its archive among `members`,
+/// or in place of what the `previous` listing had.
+pub(crate) fn is_shredded(
+    member: &Member,
+    fingerprint: &Fingerprint,
+    members: &[Member],
+    previous: Option<&StreamState>,
+) -> bool {
+    /// `shred` extends a file to a whole block.
+    const BLOCK_BYTES: u64 = 4096;
+    let is_overwritten = |previous: &StreamState| {
+        let known = previous.fingerprints.get(&fingerprint.stamp.get_file_id());
+        let sizes =
+            known.map(|known| known.stamp.size..=known.stamp.size.next_multiple_of(BLOCK_BYTES));
+        sizes.is_some_and(|sizes| sizes.contains(&fingerprint.stamp.size))
+            && find_identity(&previous.identities, fingerprint).is_none()
+    };
     let is_archive = |other: &Member| {
         has_compression_extension(other.get_name())
             && have_same_base_name(&other.real_path, &member.real_path)
@@ -85,7 +102,9 @@ pub(crate) fn is_shredded(member: &Member, fingerprint: &Fingerprint, members: &
     let is_random = str::from_utf8(head).is_err() && control_bytes.count() * 32 > head.len();
     // With over three passes, some repeat three bytes.
     let is_pattern = head.len() > 6 && head.starts_with(&head[3..]) && !head.contains(&b'\n');
-    fingerprint.compression.is_none() && (is_random || is_pattern) && members.iter().any(is_archive)
+    fingerprint.compression.is_none()
+        && (is_random || is_pattern)
+        && (members.iter().any(is_archive) || previous.is_some_and(is_overwritten))
 }
 
 /// Whether `name` is that of a file that a web server keeps compressed with Brotli.

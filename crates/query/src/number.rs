@@ -90,7 +90,8 @@ impl CommaMeaning {
         }
     }
 
-    /// `text` without its commas, if it is a number or a duration with groups of thousands, and otherwise unchanged.
+    /// `text` without its commas, if it is a number or a duration with groups of thousands, with a point for its
+    /// decimal comma, and otherwise unchanged.
     /// `None` if that reading is no more likely than a list or a decimal comma.
     pub fn remove_grouping(self, text: &[u8]) -> Option<Cow<'_, [u8]>> {
         let digits = text.strip_prefix(b"-").unwrap_or(text);
@@ -103,6 +104,12 @@ impl CommaMeaning {
         let is_grouped = matches!(groups.next(), Some(first @ [b'1'..=b'9', ..]) if first.len() <= 3 && first.len() < length)
             && groups.clone().all(|group| group.len() == 3)
             && !rest.contains(&b',');
+        if self != CommaMeaning::List
+            && !is_grouped
+            && let Some(decimal) = replace_decimal_comma(text)
+        {
+            return (self == CommaMeaning::Thousands).then(|| decimal.into());
+        }
         if self == CommaMeaning::List || !is_grouped {
             return Some(text.into());
         }
@@ -115,6 +122,14 @@ impl CommaMeaning {
         let plain = text.iter().copied().filter(|&byte| byte != b',');
         (!may_be_list && !may_be_fraction).then(|| plain.collect())
     }
+}
+
+/// `text` with a point, if it is two runs of digits with an optional sign and one comma between them.
+fn replace_decimal_comma(text: &[u8]) -> Option<Vec<u8>> {
+    let (integer, fraction) = text.split_at(memchr::memchr(b',', text)?);
+    let is_digits = |part: &[u8]| !part.is_empty() && part.iter().all(u8::is_ascii_digit);
+    (is_digits(integer.strip_prefix(b"-").unwrap_or(integer)) && is_digits(&fraction[1..]))
+        .then(|| [integer, b".", &fraction[1..]].concat())
 }
 
 /// The notice that `subject` has skipped a value for which [`CommaMeaning::remove_grouping`] is `None`.

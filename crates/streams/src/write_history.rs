@@ -74,7 +74,10 @@ impl Span {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteHistory {
     /// Never empty. Ascending, and the first starts at offset 0.
-    #[serde(serialize_with = "serialize_spans", deserialize_with = "deserialize_spans")]
+    #[serde(
+        serialize_with = "serialize_spans",
+        deserialize_with = "deserialize_spans"
+    )]
     spans: Vec<Span>,
     /// Of the last listing.
     length: u64,
@@ -154,6 +157,11 @@ impl WriteHistory {
             let time = (now - MIN_SPAN_AGE).clamp(span.previous_time.min(span.time), span.time);
             span.backdate = span.time - time;
         }
+    }
+
+    /// Whether the last span follows a time without writes that exceeds [`MAX_INHERITED_AGE`].
+    pub fn has_resumed_after_pause(&self) -> bool {
+        self.find_span(u64::MAX).get_idle_time() > MAX_INHERITED_AGE
     }
 
     /// The earliest time of the events that may have been written before `time`, but have a later write time.
@@ -294,7 +302,10 @@ mod tests {
             let last_time = history.get_event_time(length - 1..length);
             assert_eq!(last_time, if is_new { now } else { time });
             let stored = postcard::to_vec(&history).unwrap();
-            assert_eq!(postcard::from_bytes::<WriteHistory>(&stored).unwrap(), history);
+            assert_eq!(
+                postcard::from_bytes::<WriteHistory>(&stored).unwrap(),
+                history
+            );
         }
     }
 

@@ -156,6 +156,40 @@ struct Choice<'a> {
 }
 
 impl<'a> Record<'a> {
+    /// Call it before [`Record::choose_ids`] if no newline follows the event's `text`. An ID at its end is then none if it
+    /// is shorter than the file's others: the writer's buffer has the rest. One of 64 bits may also be whole.
+    #[cold]
+    pub fn remove_cut_id(&mut self, text: &[u8], format: &Format) {
+        let is_cut = |offer: &Offer| {
+            let id = self.fields[offer.field_index].value;
+            let profile = &format.context.layout.profile;
+            id.as_ptr_range().end == text.as_ptr_range().end
+                && profile.is_short_id(id, offer.meaning.role == Role::TraceId)
+        };
+        let Some(index) = self.offers.iter().position(is_cut) else {
+            return;
+        };
+        let (role, field_index) = (
+            self.offers[index].meaning.role,
+            self.offers[index].field_index,
+        );
+        let is_supplier = self.get_supplier_index(role) == Some(field_index);
+        if is_supplier
+            && role == Role::TraceId
+            && self.fields[field_index].value.len() == LOW_HALF_BYTES
+        {
+            let reading = Reading::Ids {
+                trace_id: None,
+                request_id: self.canonical.request_id,
+            };
+            return self.mark_undecided(reading, None);
+        }
+        if is_supplier {
+            self.remove_role(role);
+        }
+        self.offers.remove(index);
+    }
+
     /// Call it after the last field.
     #[inline]
     pub fn choose_ids(&mut self, format: &Format) {

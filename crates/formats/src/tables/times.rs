@@ -77,6 +77,27 @@ pub const AMBIGUOUS_ABBREVIATIONS: [(&str, i32); 27] = [
     ("SAMT", 240), ("YEKT", 300), ("OMST", 360), ("KRAT", 420), ("IRKT", 480), ("VLAT", 600),
 ];
 
+/// The English names that Java and Windows spell out, without their last word, `Time`. Each has its offset in minutes.
+#[rustfmt::skip]
+pub const LONG_ZONE_NAMES: [(&str, i32); 55] = [
+    ("Coordinated Universal", 0), ("Greenwich Mean", 0), ("British Summer", 60), ("Irish Standard", 60),
+    ("Western European Standard", 0), ("Western European", 0), ("Western European Summer", 60),
+    ("Central European Standard", 60), ("Central European", 60), ("Central European Summer", 120),
+    ("Eastern European Standard", 120), ("Eastern European", 120), ("Eastern European Summer", 180),
+    ("Moscow Standard", 180), ("Israel Standard", 120), ("Israel Daylight", 180), ("South Africa Standard", 120),
+    ("West Africa Standard", 60), ("East Africa", 180), ("Arabian Standard", 180), ("Gulf Standard", 240),
+    ("Pakistan Standard", 300), ("India Standard", 330), ("Western Indonesia", 420), ("China Standard", 480),
+    ("Hong Kong Standard", 480), ("Taipei Standard", 480), ("Singapore Standard", 480), ("Philippine Standard", 480),
+    ("Japan Standard", 540), ("Korean Standard", 540), ("Korea Standard", 540),
+    ("Australian Western Standard", 480), ("Australian Central Standard", 570), ("Australian Central Daylight", 630),
+    ("Australian Eastern Standard", 600), ("Australian Eastern Daylight", 660),
+    ("New Zealand Standard", 720), ("New Zealand Daylight", 780), ("Brasilia Standard", -180),
+    ("Argentina Standard", -180), ("Colombia Standard", -300), ("Atlantic Standard", -240), ("Atlantic Daylight", -180),
+    ("Eastern Standard", -300), ("Eastern Daylight", -240), ("Central Standard", -360), ("Central Daylight", -300),
+    ("Mountain Standard", -420), ("Mountain Daylight", -360), ("Pacific Standard", -480), ("Pacific Daylight", -420),
+    ("Alaska Standard", -540), ("Alaska Daylight", -480), ("Hawaii Standard", -600),
+];
+
 /// The first parts of IANA zone names.
 #[rustfmt::skip]
 pub const ZONE_AREAS: [&str; 16] = [

@@ -8,7 +8,7 @@ use crate::tables::layouts::{
 };
 use crate::tables::levels::{LETTERS, LEVEL_PREFIX_WORDS};
 use crate::tables::{ends_with_any, equals_any};
-use crate::text::inner_time::{find_inner_time, is_mentioned_column};
+use crate::text::inner_time::{find_inner_time, is_in_trailing_pair, is_mentioned_column};
 use crate::text::syslog::{self, SyslogHeader};
 use crate::text::tokens::{Column, IdColumn, LevelColumn, skip_separators};
 use crate::text::wrapper_header;
@@ -220,6 +220,13 @@ impl<'a> Header<'a> {
                     && start == index
                     && is_mentioned_column(line, start..start + length, level.is_some())
                 {
+                    return false;
+                }
+                if column_index > 0
+                    && timestamp.date == Date::Absent
+                    && is_in_trailing_pair(line, start)
+                {
+                    self.has_second_timestamp = true;
                     return false;
                 }
                 // An access log has up to three words before its timestamp. Otherwise, one word may be a
@@ -686,7 +693,8 @@ fn parse_timestamp_column(
         .filter(|(timestamp, _)| timestamp.date != Date::Absent || column_index < 3)
         .or_else(|| {
             let text = Some(text).filter(|_| column_index == 0)?;
-            Timestamp::parse_epoch(text).or_else(|| Timestamp::parse_rare_epoch(text))
+            Timestamp::parse_epoch(text)
+                .or_else(|| Timestamp::parse_rare_epoch(text, rules.has_true_tai))
         })
         .filter(|&(_, length)| !text.get(length).is_some_and(|&byte| is_word_byte(byte)))
 }

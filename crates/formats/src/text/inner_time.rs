@@ -71,6 +71,18 @@ pub fn find_first_timestamp(
         })
 }
 
+/// Whether the time of day at `index` belongs to a date that is a pair's value and ends `line`.
+#[inline(never)]
+pub fn is_in_trailing_pair(line: &[u8], index: usize) -> bool {
+    let is_zone_or_empty = |rest: &[u8]| rest.len() <= 4 && rest.iter().all(u8::is_ascii_uppercase);
+    let find_value_end = |equals: usize| {
+        let (_, length) = Timestamp::parse_prefix(&line[equals + 1..], SuffixRules::ANY)?;
+        Some(equals + 1 + length)
+    };
+    (memchr::memrchr(b'=', &line[..index]).and_then(find_value_end))
+        .is_some_and(|end| end > index && is_zone_or_empty(line[end..].trim_ascii()))
+}
+
 /// Whether the last word of `text` is one after which a sentence mentions a timestamp.
 fn ends_with_mention(text: &[u8]) -> bool {
     let end = (text.iter().rposition(|byte| !b" :([<".contains(byte))).map_or(0, |index| index + 1);

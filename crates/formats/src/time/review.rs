@@ -63,7 +63,7 @@ impl TimeSample {
         };
         let hash = hash_time_name(field, &record.fields);
         let others = list_other_times(&record.fields, record.names, false);
-        let zoned = others.iter().find_map(|other| other.supply_zone(own));
+        let zoned = others.iter().find_map(|other| other.supply_zone(own, true));
         let is_steady = self.previous.replace((hash, own)).is_some_and(|previous| {
             previous.0 == hash && (0..=MAX_USUAL_STEP).contains(&own.measure_since(previous.1))
         });
@@ -125,11 +125,14 @@ struct OtherTime {
     name_hash: u64,
     /// Loggers use the name for their own time. Other names, such as `created`, are more often a payload's.
     has_logger_name: bool,
+    /// It is the record's first field, where a shipper puts the time at which it has read the record.
+    is_first: bool,
 }
 
 impl OtherTime {
     /// The finer of this timestamp and `own`, with a zone, if only this one states its zone and both are one instant.
-    fn supply_zone(&self, own: Timestamp) -> Option<Timestamp> {
+    /// `is_usual` tells that the file's records have such pairs, so that this one is no coincidence.
+    fn supply_zone(&self, own: Timestamp, is_usual: bool) -> Option<Timestamp> {
         let other = self.timestamp;
         let (Zone::Absent, Zone::Offset(other_offset), Date::Days(_), Date::Days(_)) =
             (own.zone, other.zone, own.date, other.date)
@@ -138,20 +141,25 @@ impl OtherTime {
         };
         let lead = own.measure_since(other) + Micros::from(other_offset) * MICROS_PER_SECOND;
         let offset = (lead + ZONE_STEP / 2).div_euclid(ZONE_STEP) * ZONE_STEP;
-        let max_distance = match own.resolution.max(other.resolution) {
-            _ if self.has_logger_name => MAX_FIELD_DISTANCE,
-            Resolution::Second => return None,
-            resolution => resolution.as_micros(),
+        let distance = (lead - offset).abs();
+        let is_same_instant = match own.resolution.max(other.resolution) {
+            _ if self.has_logger_name => distance <= MAX_FIELD_DISTANCE,
+            Resolution::Second => false,
+            resolution => distance <= resolution.as_micros(),
         };
+        let is_read_time = is_usual
+            && self.is_first
+            && other.resolution < Resolution::Second
+            && distance <= MAX_FIELD_DISTANCE;
         let seconds = i32::try_from(offset / MICROS_PER_SECOND).ok()?;
-        let zoned = match own.resolution < other.resolution {
+        let zoned = match own.resolution < other.resolution || !is_same_instant {
             true => Timestamp {
                 zone: Zone::Offset(seconds),
                 ..own
             },
             false => other,
         };
-        (is_civil_offset(seconds) && (lead - offset).abs() <= max_distance).then_some(zoned)
+        (is_civil_offset(seconds) && (is_same_instant || is_read_time)).then_some(zoned)
     }
 }
 
@@ -163,7 +171,7 @@ fn hash_time_name(time: &Field<'_>, fields: &[Field<'_>]) -> u64 {
 
 /// With `is_text`, the pairs of the message count too, since the logger may have written them.
 fn list_other_times(fields: &[Field<'_>], names: &mut NameTable, is_text: bool) -> Vec<OtherTime> {
-    let parse_field = |field: &Field<'_>| {
+    let parse_field = |(index, field): (usize, &Field<'_>)| {
         // Every timestamp with a date has this many bytes.
         let is_candidate = field.role == Role::Other
             && (!field.is_mention || is_text)
@@ -175,9 +183,10 @@ fn list_other_times(fields: &[Field<'_>], names: &mut NameTable, is_text: bool) 
             timestamp: Timestamp::parse_value(is_time.then_some(field.value)?)?,
             name_hash: hash_time_name(field, fields),
             has_logger_name: meaning.priority >= priority::ALTERNATIVE,
+            is_first: index == 0,
         })
     };
-    Vec::from_iter(fields.iter().filter_map(parse_field))
+    Vec::from_iter(fields.iter().enumerate().filter_map(parse_field))
 }
 
 /// Like [`Clock::advance`] for `timestamp` of `record`, which `clock` has converted to `time`. It reviews that first, and
@@ -223,7 +232,10 @@ pub fn review_time(
             let name_hash = hash_time_name(&fields[index], fields);
             let is_usually_alone = !clock.evidence.are_duplicates_usual
                 && clock.evidence.logger_names.contains(&name_hash);
-            if let Some(zoned) = others.iter().find_map(|other| other.supply_zone(timestamp)) {
+            let is_usual = clock.evidence.are_duplicates_usual;
+            if let Some(zoned) =
+                (others.iter()).find_map(|other| other.supply_zone(timestamp, is_usual))
+            {
                 if is_usually_alone {
                     // It may also be a payload's time that is whole hours away.
                     let zoned_time = (clock.peek_time(zoned))

@@ -5,7 +5,8 @@ use crate::framing::prefixed::split_severity;
 use crate::scan::{parse_decimal, skip_alphanumeric, skip_while};
 use crate::tables::equals_any;
 use crate::tables::times::{
-    ABBREVIATIONS, AMBIGUOUS_ABBREVIATIONS, WORD_ABBREVIATIONS, ZONE_AREAS, ZONES_WITHOUT_AREA,
+    ABBREVIATIONS, AMBIGUOUS_ABBREVIATIONS, LONG_ZONE_NAMES, WORD_ABBREVIATIONS, ZONE_AREAS,
+    ZONES_WITHOUT_AREA,
 };
 use crate::time::timestamp::{Date, Zone};
 use jiff::tz::{Offset, TimeZone};
@@ -36,6 +37,8 @@ pub enum Evidence {
 pub struct SuffixRules {
     pub half_day: Evidence,
     pub zone: Evidence,
+    /// The file's TAI64N labels count leap seconds.
+    pub has_true_tai: bool,
 }
 
 impl SuffixRules {
@@ -43,6 +46,7 @@ impl SuffixRules {
     pub const ANY: SuffixRules = SuffixRules {
         half_day: Evidence::Present,
         zone: Evidence::Present,
+        has_true_tai: false,
     };
 }
 
@@ -131,6 +135,7 @@ fn parse_enclosed_zone(
     seconds: u32,
 ) -> Option<(Zone, usize, Certainty)> {
     let (zone, rest) = match text[skip_alphanumeric(text, start + 1, *b"_") - 1..] {
+        [b'a'..=b'z', b' ', b'A'..=b'Z', ..] => return parse_long_zone_name(text, start + 1),
         [_, b']' | b'/' | b'-', ..] => return look_up_zone(text, start + 1, date, seconds),
         [b'T', ..] => parse_ambiguous_abbreviation(&text[start..])?,
         _ => return None,
@@ -233,10 +238,17 @@ fn look_up_zone(
     date: Date,
     seconds: u32,
 ) -> Option<(Zone, usize, Certainty)> {
+    let end = skip_alphanumeric(text, start, *b"/_-+");
+    if matches!(
+        text[end - 1..],
+        [b'a'..=b'z', b' ', b'A'..=b'Z', b'a'..=b'z', ..]
+    ) && let Some(zone) = parse_long_zone_name(text, start)
+    {
+        return Some(zone);
+    }
     let Date::Days(days) = date else {
         return None;
     };
-    let end = skip_alphanumeric(text, start, *b"/_-+");
     let name = str::from_utf8(&text[start..end]).ok()?;
     let is_name = match name.split_once('/') {
         Some((area, _)) => ZONE_AREAS.contains(&area),
@@ -248,6 +260,25 @@ fn look_up_zone(
     let local = Offset::UTC.to_datetime(jiff::Timestamp::from_second(local_seconds).ok()?);
     let offset = local_seconds - zone.to_timestamp(local).ok()?.as_second();
     Some((Zone::Offset(offset as i32), end, Certainty::Certain))
+}
+
+/// Like [`parse_zone`], for one of [`LONG_ZONE_NAMES`] at `start`.
+#[cold]
+fn parse_long_zone_name(text: &[u8], start: usize) -> Option<(Zone, usize, Certainty)> {
+    let (rest, minutes) = LONG_ZONE_NAMES.iter().find_map(|(name, minutes)| {
+        let rest = text[start..].strip_prefix(name.as_bytes())?;
+        Some((rest.strip_prefix(b" Time")?, minutes))
+    })?;
+    let certainty = match rest {
+        [b'>' | b']' | b')', ..] => Certainty::Certain,
+        [byte, ..] if byte.is_ascii_alphanumeric() => return None,
+        _ => Certainty::Doubtful,
+    };
+    Some((
+        Zone::Offset(minutes * 60),
+        text.len() - rest.len(),
+        certainty,
+    ))
 }
 
 fn parse_offset_or_abbreviation(text: &[u8], start: usize) -> Option<(Zone, usize, Certainty)> {

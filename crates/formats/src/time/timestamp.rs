@@ -5,6 +5,7 @@ use crate::tables::times::{ABBREVIATIONS, SHARED_ABBREVIATIONS};
 use crate::time::fast::{parse_common_log_time, parse_iso_seconds, parse_utc};
 use crate::time::forms::Cursor;
 use crate::time::suffix::{SuffixRules, parse_ambiguous_abbreviation};
+use crate::time::tai::convert_tai64n;
 use crate::{Micros, Resolution};
 
 pub const MICROS_PER_SECOND: Micros = 1_000_000;
@@ -80,7 +81,7 @@ impl Timestamp {
         let (mut timestamp, length) = Timestamp::parse_epoch(value)
             .filter(|&(_, length)| length == value.len())
             .or_else(|| Timestamp::parse_prefix(value, SuffixRules::ANY))
-            .or_else(|| Timestamp::parse_rare_epoch(value))?;
+            .or_else(|| Timestamp::parse_rare_epoch(value, false))?;
         if timestamp.zone == Zone::Absent
             && let Some((zone, [])) = parse_ambiguous_abbreviation(&value[length..])
         {
@@ -153,10 +154,10 @@ impl Timestamp {
 
     /// Parses a time since the epoch that is no plain decimal number, and returns its length too.
     #[inline]
-    pub fn parse_rare_epoch(text: &[u8]) -> Option<(Timestamp, usize)> {
+    pub fn parse_rare_epoch(text: &[u8], is_true_tai: bool) -> Option<(Timestamp, usize)> {
         let (decimal, length) = match text {
             [b'1'..=b'3', b'.', ..] => convert_exponent_form(text)?,
-            [b'@', b'4', ..] => convert_tai64n(text)?,
+            [b'@', b'4', ..] => convert_tai64n(text, is_true_tai)?,
             _ => return None,
         };
         Some((Timestamp::parse_epoch(decimal.as_bytes())?.0, length))
@@ -170,18 +171,6 @@ fn convert_exponent_form(text: &[u8]) -> Option<(String, usize)> {
     });
     let seconds: f64 = str::from_utf8(&text[..length]).ok()?.parse().ok()?;
     Some((seconds.to_string(), length))
-}
-
-/// The decimal form and the length of a TAI64N label, which loggers write as Unix time plus 10 s.
-fn convert_tai64n(text: &[u8]) -> Option<(String, usize)> {
-    const LENGTH: usize = 25;
-    const EPOCH_LABEL: u64 = (1 << 62) + 10;
-    let label = u128::from_str_radix(str::from_utf8(text.get(1..LENGTH)?).ok()?, 16).ok()?;
-    let (seconds, nanoseconds) = (
-        ((label >> 32) as u64).checked_sub(EPOCH_LABEL)?,
-        label as u32,
-    );
-    Some((format!("{seconds}.{nanoseconds:09}"), LENGTH))
 }
 
 /// Days since the epoch, or `None` if the date does not exist or is outside 1970 to 2199.

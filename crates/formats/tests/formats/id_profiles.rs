@@ -589,3 +589,26 @@ fn unicode_spaces_in_a_trailing_object_keep_its_ids() {
         }
     }
 }
+
+/// Bug 2104.
+#[test]
+fn id_that_the_end_of_a_file_cuts_names_no_trace() {
+    let format_id = |index: u128| {
+        format!(
+            "{:032x}",
+            index.wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835)
+        )
+    };
+    let format_line = |id: &str| format!("2026-10-30T10:00:01Z INFO started trace_id={id}");
+    let last_id = format_id(999);
+    for line_count in [2, 200] {
+        let head =
+            String::from_iter((1..=line_count).map(|index| format_line(&format_id(index)) + "\n"));
+        for length in (1..=32).filter(|&length| length != 16) {
+            let log = head.clone() + &format_line(&last_id[..length]);
+            let has_id = |log: &str| crate::support::read(log).pop().unwrap().trace_id.is_some();
+            assert_eq!(has_id(&log), length == 32, "{length}");
+            assert!(length < 16 || has_id(&(log + "\n")), "{length}");
+        }
+    }
+}

@@ -356,3 +356,80 @@ fn a_record_in_a_syslog_line_is_undecided_if_the_header_has_another_time() {
     let line = r#"Oct 30 12:00:01 web1 shop[8]: {"level":"info","time":"2026-10-30T10:00:00Z","msg":"paid"}"#;
     assert_eq!(list_times(&[line]), ["10:00:00"]);
 }
+
+/// Bug 1744.
+#[test]
+fn tai_label_counts_leap_seconds_if_the_timestamps_after_it_show_that() {
+    for (lead, local_time) in [(10, "10:00:01"), (37, "10:00:01"), (37, "15:30:01")] {
+        let label = format!("@{:016x}00000000", (1u64 << 62) + 1_793_354_401 + lead);
+        let record = format!("{label} 2026-10-30 {local_time} WARN retrying");
+        let times = list_times(&[&record, &format!("{label} INFO stopped")]);
+        assert_eq!(times, ["10:00:01"; 2], "{record}");
+    }
+}
+
+/// Bug 1774.
+#[test]
+fn long_name_of_a_zone_counts_unless_it_starts_a_sentence() {
+    for (line, expected) in [
+        (
+            "<Oct 30, 2026 3:00:05 AM Pacific Daylight Time> <Error> stuck",
+            "10:00:05",
+        ),
+        (
+            "<Oct 30, 2026 6:00:05 PM China Standard Time> <Error> stuck",
+            "10:00:05",
+        ),
+        (
+            "2026-10-30 11:00:05 Central European Standard Time ERROR stuck",
+            "10:00:05",
+        ),
+        (
+            "2026-10-30 10:00:05 Pacific Daylight Time ends on Sunday",
+            "10:00:05",
+        ),
+        (
+            "2026-10-30 10:00:05 Pacific Daylight Timer: stopped",
+            "10:00:05",
+        ),
+    ] {
+        assert_eq!(list_times(&[line]), [expected], "{line}");
+    }
+}
+
+/// Bug 1775.
+#[test]
+fn date_that_is_the_value_of_a_last_pair_dates_no_line() {
+    let record = r#"{"time":"2026-10-30T10:00:01Z","level":"info","msg":"checking"}"#;
+    for (line, expected) in [
+        ("notAfter=Mar  4 09:00:00 2026 GMT", "-"),
+        ("notBefore=Mar 14 09:00:00 2026 GMT", "-"),
+        ("pid=7 10:00:02 worker started", "10:00:02"),
+    ] {
+        assert_eq!(
+            list_times(&[record, line]),
+            ["10:00:01", expected],
+            "{line}"
+        );
+    }
+}
+
+/// Bug 1776.
+#[test]
+fn read_time_of_a_shipper_supplies_the_zone_if_most_records_have_it() {
+    let shipped = r#"{"date":1793354403.1,"event":"slow","timestamp":"2026-10-30 03:00:03"}"#;
+    assert_eq!(list_times(&[shipped; 3]), ["10:00:03"; 3]);
+    let payload = r#"{"date":1793350000.1,"event":"slow","timestamp":"2026-10-30 03:00:03"}"#;
+    assert_eq!(
+        list_times(&[payload, payload, payload, shipped])[3],
+        "03:00:03"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the label is 27 s ahead")]
+fn known_issue_2452_tai_label_is_not_after_the_modification_time() {
+    let line = format!("@{:016x}00000000 stopped", (1u64 << 62) + 1_793_354_438);
+    let times = list_times_with(&make_config("UTC"), "2026-10-30T10:00:01Z", &[&line]);
+    assert_eq!(times, ["10:00:01"], "the label is 27 s ahead");
+}

@@ -10,7 +10,7 @@ use insitu_model::request::{Operation, Request};
 use insitu_query::Micros;
 use insitu_query::time::{MILLISECOND, Window, to_timestamp};
 use insitu_storage::SavedNode;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::path::Path;
@@ -86,12 +86,34 @@ fn check_record_count(result: &mut SavedResult) {
         record => record.as_trace().is_some(),
     };
     let count = records.iter().filter(is_result).count() as u64;
-    if count != expected_count {
+    // A follower prints the oldest line first without `is_reversed`.
+    let count_rests = || match request.options.is_reversed {
+        true => 0,
+        false => count_continuing_lines(records),
+    };
+    if count < expected_count || count > expected_count && count - expected_count > count_rests() {
         summary.count.exact = false;
         summary.truncate(format!(
             "the file has {count} lines or traces before a summary of {expected_count}, so a part of a result is missing"
         ));
     }
+}
+
+/// The lines that have the time of an earlier one, and follow it in its file. A follower prints the late rest of an event
+/// so, and does not count it.
+fn count_continuing_lines(records: &[Record]) -> u64 {
+    let (mut ends, mut count) = (HashSet::new(), 0);
+    for record in records {
+        let Record::Line(line) = record else {
+            continue;
+        };
+        let (key, text) = (&line.key, line.content.get_text());
+        let locate = |offset: u64| (&key.node, key.id.generation, key.time, offset);
+        let mut newline_offsets = (1..=2).map(|length| key.id.offset.wrapping_sub(length));
+        count += u64::from(newline_offsets.any(|offset| ends.remove(&locate(offset))));
+        ends.insert(locate(key.id.offset.saturating_add(text.len() as u64)));
+    }
+    count
 }
 
 /// The largest difference between the shifts of two events of `trace`, for a result without its clocks.

@@ -521,3 +521,30 @@ fn generation_keeps_its_id_in_an_olddir_of_any_name() {
         assert_eq!(list_ids(&logs.open_catalog()), ids);
     }
 }
+
+/// Bug 2346.
+#[test]
+fn passes_of_shred_over_a_rotation_are_no_logs() {
+    let directory = LogDirectory::new();
+    let text = generate_lines(0..500);
+    directory.write("app.log.2", &text);
+    directory.write("app.log.1", "x".repeat(10_000) + "\n");
+    directory.write("app.log", generate_lines(500..600));
+    let catalog = directory.open_catalog();
+    assert_eq!(list_ids(&catalog).len(), 3);
+    let length = text.len().next_multiple_of(4096);
+    let random = (0..length as u32).map(|index| (index.wrapping_mul(2_654_435_761) >> 24) as u8);
+    for pass in [
+        Vec::from_iter(random),
+        vec![0x55; length],
+        vec![0xff; length],
+    ] {
+        let file = std::fs::File::options()
+            .write(true)
+            .open(directory.get_path("app.log.2"));
+        std::io::Write::write_all(&mut file.unwrap(), &pass).unwrap();
+        for _ in 0..2 {
+            assert_eq!(list_names(&catalog), ["app.log.1", "app.log"]);
+        }
+    }
+}

@@ -52,7 +52,10 @@ impl Compare {
             return Some(self.matches_ungrouped(&plain));
         }
         let mut elements = value.split(|&byte| byte == b',');
-        let passes_as_number = self.matches_ungrouped(&Vec::from_iter(elements.clone()).concat());
+        let passes_as_number = match CommaMeaning::Thousands.remove_grouping(value) {
+            Some(number) => self.matches_ungrouped(&number),
+            None => self.matches_ungrouped(&Vec::from_iter(elements.clone()).concat()),
+        };
         let passes_otherwise = match value.last().is_some_and(u8::is_ascii_digit) {
             true => elements.any(|element| self.matches_ungrouped(element)),
             false => self.matches_ungrouped(&Vec::from_iter(elements).join(&b'.')),

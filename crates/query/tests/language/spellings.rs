@@ -411,6 +411,22 @@ fn grouped_digits_are_a_number_unless_they_may_be_a_list() {
     );
 }
 
+/// Bug 1771.
+#[test]
+fn comma_that_groups_no_thousands_is_a_decimal_one() {
+    check_line(
+        "level=info elapsed_ms=2300,75 amount=-0,125 load=12,5 ports=80,90 sizes=1,2,3",
+        &["elapsed_ms>2300.7", "amount<0", "load>10", "load<13"],
+        &[
+            "elapsed_ms>2300.8",
+            "amount<-1",
+            "load>100",
+            "ports>1",
+            "sizes>100",
+        ],
+    );
+}
+
 #[test]
 fn a_value_with_a_pasted_unicode_space_finds_its_line() {
     let matching = [

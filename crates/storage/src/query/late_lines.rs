@@ -101,7 +101,9 @@ impl NodeSnapshot {
     pub(super) fn set_window_end(&self, end: Micros) {
         for file in &self.files {
             let generation = &file.content.generation;
-            if generation.modified >= end && generation.write_history.find_events_around(end).is_some() {
+            if generation.modified >= end
+                && generation.write_history.find_events_around(end).is_some()
+            {
                 let window = Window::at(end).unite(Window::at(generation.modified));
                 file.late_write_times.get_or_init(|| window);
             }

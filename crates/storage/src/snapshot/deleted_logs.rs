@@ -309,12 +309,24 @@ impl DeletedLogs {
         }
         let resized_extents = state.list_resized_extents(listed);
         let resized_extents = resized_extents.filter(|(id, _)| !later_ids.contains(id));
-        comparisons.extend(resized_extents.map(|(id, it)| (id, (it.generation_id, it))));
+        let mut regrown_ids = HashSet::default();
+        for (id, extent) in resized_extents {
+            regrown_ids.extend((id != extent.generation_id).then_some(id));
+            comparisons.insert(id, (extent.generation_id, extent));
+        }
         drop(state);
         let files = files.iter().filter(|_| !comparisons.is_empty());
         let files_by_id = HashMap::from_iter(files.map(|file| (get_id(file), file)));
         let compare_file = |(&id, (file_id, extent)): (&u64, &(u64, Extent))| {
-            (id, find_remainder(extent, files_by_id[file_id], work))
+            (
+                id,
+                find_remainder(
+                    extent,
+                    files_by_id[file_id],
+                    regrown_ids.contains(&id),
+                    work,
+                ),
+            )
         };
         HashMap::from_iter(comparisons.iter().map(compare_file))
     }

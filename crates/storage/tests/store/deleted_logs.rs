@@ -339,6 +339,59 @@ fn growing_log_that_an_edit_shortens_is_a_hole_only_if_its_end_is_lost() {
     }
 }
 
+/// Bugs 2081 and 2082.
+#[test]
+fn end_that_bytes_without_timestamps_replace_is_a_hole_and_a_longer_edit_is_none() {
+    let format_lines = |seconds: std::ops::Range<i64>| String::from_iter(seconds.map(format_line));
+    let end = format_lines(2990..3000);
+    for (new_end, is_lost) in [
+        ("\0".repeat(end.len()), true),
+        (":: Banner ::\n".repeat(60), true),
+        (end.replace("served", "hidden"), false),
+        (end.replace("served", &"x".repeat(500)), false),
+        (":: Banner ::\n".repeat(60) + &end, false),
+    ] {
+        let host = Host::new();
+        host.append_lines("a.log.1", -10..0);
+        host.append_lines("a.log", 0..3000);
+        let store = host.open_store(&["a.log"], host.create_index_config());
+        wait_until_indexed(&store);
+        list_contents(&store);
+        store.save_state();
+        drop(store);
+        fs::write(
+            host.get_path("logs/a.log"),
+            format_lines(0..2990) + &new_end,
+        )
+        .unwrap();
+        host.append_lines("a.log", 4000..4100);
+        let contents = list_contents(&host.open_store(&["a.log"], None));
+        assert_eq!(
+            has_hole(&contents, 2995),
+            is_lost,
+            "{new_end:?} {contents:?}"
+        );
+        assert!(!has_hole(&contents, 2000), "{new_end:?} {contents:?}");
+    }
+}
+
+/// Bug 2088.
+#[test]
+fn log_that_is_written_again_in_place_is_a_hole_only_until_it_has_its_end() {
+    for (rest, is_lost) in [(1500..3000, false), (4000..6000, true)] {
+        let host = Host::new();
+        host.append_lines("a.log.1", -10..0);
+        host.append_lines("a.log", 0..3000);
+        let store = host.open_store(&["a.log"], None);
+        list_contents(&store);
+        host.cut_log("a.log", 0);
+        host.append_lines("a.log", 0..1500);
+        assert!(has_hole(&list_contents(&store), 2000));
+        host.append_lines("a.log", rest);
+        assert_eq!(has_hole(&list_contents(&store), 2000), is_lost);
+    }
+}
+
 #[test]
 fn damaged_record_is_a_hole() {
     let host = Host::new();

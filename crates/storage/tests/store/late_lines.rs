@@ -214,11 +214,11 @@ fn undated_line_that_may_precede_the_end_of_the_window_is_a_gap() {
 
 /// Bugs 2349, 2350 and 2341, for each kind of first line, idle time and number of lines around the query's start.
 #[test]
-fn undated_line_on_disk_at_the_start_is_returned_or_a_gap_only_on_a_late_node() {
+fn undated_line_on_disk_at_the_start_is_returned_or_is_a_gap() {
     for case in 0..4 * 3 * 2 * 3 {
         let logs = tempfile::tempdir().unwrap();
         let path = logs.path().join("app.log");
-        let idle_time = [2 * SECOND, 8 * SECOND, 2 * MINUTE][case / 4 % 3];
+        let idle_time = [2 * SECOND, 6 * SECOND, 2 * MINUTE][case / 4 % 3];
         let early_count = [1, 5][case / 12 % 2];
         let (delay, has_until) = [(0, true), (3 * SECOND, true), (3 * SECOND, false)][case / 24];
         let previous_time = get_current_time() - delay - idle_time;
@@ -252,9 +252,30 @@ fn undated_line_on_disk_at_the_start_is_returned_or_a_gap_only_on_a_late_node() 
         let is_whole = find_lines(&*snapshot, "early", window, 0).0 == early_count as u64;
         let has_gap = has_ambiguous_gap(&*snapshot);
         assert!(is_whole || has_gap, "case {case}");
-        assert!(!has_gap || now - start >= SECOND / 2, "case {case}");
+        let is_idle_dated_log = case % 4 > 0 && modified - previous_time > 10 * SECOND;
+        let is_late = now - start >= SECOND / 2;
+        assert!(!has_gap || is_late || is_idle_dated_log, "case {case}");
         let snapshot = store.open_snapshot(Arc::default());
         let (_, keys) = find_lines(&*snapshot, "late", Window::ALL, 1);
         assert_eq!(keys[0].time, modified, "case {case}");
     }
+}
+
+#[test]
+#[should_panic(expected = "the event is omitted")]
+fn known_issue_2451_undated_event_that_gains_a_line_after_the_start_is_returned() {
+    let logs = tempfile::tempdir().unwrap();
+    let list_writes = |_| vec![("early\n".into(), -1), ("  detail\n".into(), 4)];
+    let (store, until) = write_around_start(logs.path(), |_| "first\n".into(), list_writes);
+    let snapshot = store.open_snapshot(Arc::default());
+    snapshot.check_window_end(until);
+    let window = Window {
+        until,
+        ..Window::ALL
+    };
+    let count = find_lines(&*snapshot, "early", window, 0).0;
+    assert!(
+        count == 1 || has_ambiguous_gap(&*snapshot),
+        "the event is omitted"
+    );
 }

@@ -2,7 +2,7 @@
 
 use super::records::{DeletedLog, Extent};
 use crate::snapshot::log_file::LogFile;
-use crate::snapshot::stream::tail::{Tail, read_last_bytes};
+use crate::snapshot::stream::tail::{TAIL_BYTES, Tail, read_last_bytes};
 use insitu_model::store::Work;
 use insitu_query::Micros;
 use insitu_query::time::Window;
@@ -17,13 +17,25 @@ pub enum Remainder {
         last_time: Option<Micros>,
         /// It has the lost log's ID, so it is no edit.
         is_same_generation: bool,
+        /// The file's generation, if it may still grow to the lost log's length, as a copy in progress does.
+        growing_id: Option<u64>,
     },
-    /// The file was cut and has grown again, which hides where.
-    Regrown,
+    /// The file was cut and has grown again, which may hide where.
+    Regrown { last_kept_time: Option<Micros> },
 }
 
-/// `file` starts like the log of `extent`. It reads the file, so call it without a lock.
-pub fn find_remainder(extent: &Extent, file: &LogFile, work: &Arc<Work>) -> Remainder {
+/// `file` starts like the log of `extent`. With `was_shorter`, a listing had it without the end of that log. It reads the
+/// file, so call it without a lock.
+pub fn find_remainder(
+    extent: &Extent,
+    file: &LogFile,
+    was_shorter: bool,
+    work: &Arc<Work>,
+) -> Remainder {
+    const REGROWN: Remainder = Remainder::Regrown {
+        last_kept_time: None,
+    };
+    let is_known_cut = was_shorter && extent.end_mark.is_some();
     let generation = &file.content.generation;
     let report_progress = || work.report_progress();
     let Some(lost_length) = extent.length.filter(|_| !generation.is_binary) else {
@@ -36,13 +48,20 @@ pub fn find_remainder(extent: &Extent, file: &LogFile, work: &Arc<Work>) -> Rema
     match generation.refresh_length().length {
         Some(length) if length >= lost_length => {
             match read_last_time(Some(lost_length)) > Some(extent.content_until) {
-                true => find_moved_end(extent, file, work).unwrap_or(Remainder::Regrown),
-                false => Remainder::All,
+                true => find_moved_end(extent, file, work).unwrap_or(REGROWN),
+                false => find_replaced_end(extent, (lost_length, length), file, work).unwrap_or(
+                    if is_known_cut {
+                        REGROWN
+                    } else {
+                        Remainder::All
+                    },
+                ),
             }
         }
         length => Remainder::Start {
             last_time: read_last_time(length),
             is_same_generation: generation.id == extent.generation_id && length.is_some(),
+            growing_id: length.map(|_| generation.id),
         },
     }
 }
@@ -60,7 +79,32 @@ fn find_moved_end(extent: &Extent, file: &LogFile, work: &Arc<Work>) -> Option<R
     (tail.last_dated_offset? >= offset + range.start as u64).then_some(Remainder::Start {
         last_time: tail.max_time,
         is_same_generation: false,
+        growing_id: None,
     })
+}
+
+/// The remainder if NUL bytes or text without timestamps have replaced the last events of `extent`, which had
+/// `lost_length`. `file` has `length`. After an edit, those events would follow, and no later ones yet.
+fn find_replaced_end(
+    extent: &Extent,
+    (lost_length, length): (u64, u64),
+    file: &LogFile,
+    work: &Arc<Work>,
+) -> Option<Remainder> {
+    let end = length.min(lost_length + TAIL_BYTES as u64 / 2);
+    let mut last_kept_time = None;
+    let tail = Tail::visit_times(&file.content, Some(end), work, |time| {
+        last_kept_time = last_kept_time.max((time <= extent.content_until).then_some(time));
+    });
+    let max_time = tail.ok()?.max_time;
+    let has_later_event = max_time > last_kept_time;
+    let lacks_known_event = match last_kept_time {
+        Some(time) => time + 1 < extent.known_until && (has_later_event || end == length),
+        None => has_later_event,
+    };
+    let mut reader = file.content.open_reader(work);
+    let is_zeroed = reader.read_prefix(lost_length.checked_sub(1)?, 1).ok()? == [0];
+    (lacks_known_event || is_zeroed).then_some(Remainder::Regrown { last_kept_time })
 }
 
 impl DeletedLog {
@@ -70,10 +114,21 @@ impl DeletedLog {
             return true;
         };
         self.details.is_start_kept = true;
+        if let Remainder::Start {
+            growing_id: Some(id),
+            ..
+        } = remainder
+        {
+            extent.generation_id = id;
+        }
         let (time, is_same_generation) = match remainder {
             Remainder::All => return false,
-            Remainder::Regrown => {
+            Remainder::Regrown { last_kept_time } => {
                 extent.is_overwritten = true;
+                if let Some((window, time)) = self.details.lost_window.as_mut().zip(last_kept_time)
+                {
+                    window.since = time.min(window.until - 1).max(window.since);
+                }
                 return true;
             }
             Remainder::Start {
@@ -82,6 +137,7 @@ impl DeletedLog {
             Remainder::Start {
                 last_time: Some(time),
                 is_same_generation,
+                ..
             } => (time, is_same_generation),
         };
         let subtract_start = |window: Window| {

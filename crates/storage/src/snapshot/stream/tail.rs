@@ -21,6 +21,16 @@ pub struct Tail {
 impl Tail {
     /// Without `end`, takes a pass over `content` to find its end.
     pub fn read(content: &Content, end: Option<u64>, work: &Arc<Work>) -> Result<Tail, ReadError> {
+        Tail::visit_times(content, end, work, |_| {})
+    }
+
+    /// Like [`Tail::read`], and passes each timestamp to `visit`.
+    pub fn visit_times(
+        content: &Content,
+        end: Option<u64>,
+        work: &Arc<Work>,
+        mut visit: impl FnMut(Micros),
+    ) -> Result<Tail, ReadError> {
         let (offset, bytes) = read_last_bytes(content, end, work)?;
         let is_whole = offset == content.generation.start;
         let state = match content.assumed_start {
@@ -40,6 +50,7 @@ impl Tail {
             true,
             |located| {
                 if located.event.time_source == TimeSource::Own {
+                    visit(located.event.time);
                     tail.max_time = tail.max_time.max(Some(located.event.time));
                     tail.last_dated_offset = Some(located.locator.offset);
                     tail.last_time = Some(located.event.time);
