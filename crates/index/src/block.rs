@@ -8,10 +8,10 @@ mod reader;
 mod rows;
 mod writer;
 
-pub use id_rows::{IdRows, PairRow, list_pairs};
+pub use id_rows::{IdRows, PairRow, visit_pairs};
 pub use ids::IdColumn;
 pub use lookup::{FingerprintSet, TraceLookup};
 pub use numbers::{NumberColumns, NumberWriter};
 pub use reader::BlockReader;
-pub use rows::{Block, Column, Rows};
+pub use rows::{Block, Column, Rows, visit_selected_rows};
 pub use writer::BlockWriter;

@@ -2,7 +2,7 @@
 
 use super::lookup::FingerprintSet;
 use super::reader::BlockReader;
-use super::rows::{Block, Column};
+use super::rows::{Block, Column, visit_selected_rows};
 use crate::codec::{Decoder, Result, ensure};
 use crate::dictionary::Attributes;
 use crate::events::Locator;
@@ -36,19 +36,21 @@ pub struct IdRows {
     pub pairs: Vec<PairRow>,
 }
 
-/// The pairs in the columns that [`BlockReader::load_id_columns`] has loaded.
-pub fn list_pairs<'a>(
-    reader: &'a BlockReader,
-    shapes: &'a [ShapeHead],
-) -> impl Iterator<Item = PairRow> {
+/// Visits the pairs in the columns that [`BlockReader::load_id_columns`] has loaded, in file order.
+#[inline]
+pub fn visit_pairs(reader: &BlockReader, shapes: &[ShapeHead], mut visit: impl FnMut(PairRow)) {
     let rows = &reader.rows;
-    let requests = rows.requests.indexes.iter().enumerate();
-    (requests.filter(|&(_, &index)| index != 0)).map(|(row, _)| PairRow {
-        trace: rows.get_fingerprint(row),
-        request: rows.requests.get_fingerprint(row),
-        time: rows.times[row],
-        attributes: shapes[rows.shapes[row] as usize].attributes,
-    })
+    let visit_chunk = |first_row: usize, indexes: &[u8]| {
+        for row in indexes.iter().map(|&index| first_row + usize::from(index)) {
+            visit(PairRow {
+                trace: rows.get_fingerprint(row),
+                request: rows.requests.get_fingerprint(row),
+                time: rows.times[row],
+                attributes: shapes[rows.shapes[row] as usize].attributes,
+            });
+        }
+    };
+    visit_selected_rows(&rows.requests.indexes, |index| index != 0, visit_chunk);
 }
 
 impl IdRows {
@@ -59,7 +61,8 @@ impl IdRows {
     ) -> Result<IdRows> {
         let mut columns = BlockReader::default();
         columns.load_id_columns(reader, work, block, shapes.len())?;
-        let pairs = list_pairs(&columns, shapes).collect();
+        let mut pairs = Vec::with_capacity(columns.rows.requests.fingerprints.len());
+        visit_pairs(&columns, shapes, |pair| pairs.push(pair));
         let columns = columns.rows;
         let mut bytes = Vec::new();
         let ranges =

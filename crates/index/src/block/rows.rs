@@ -202,3 +202,23 @@ impl Rows {
         count - self.numbers.len()
     }
 }
+
+/// Finds the rows whose value in `column` passes `is_selected`, without a branch that depends on a row. `visit_chunk` gets
+/// them in ascending chunks, as the chunk's first row and the distances from it.
+#[inline]
+pub fn visit_selected_rows(
+    column: &[u32],
+    is_selected: impl Fn(usize) -> bool,
+    mut visit_chunk: impl FnMut(usize, &[u8]),
+) {
+    const CHUNK_ROWS: usize = 1 << u8::BITS;
+    let mut indexes = [0u8; CHUNK_ROWS];
+    for (first_row, chunk) in (0..).step_by(CHUNK_ROWS).zip(column.chunks(CHUNK_ROWS)) {
+        let mut count = 0;
+        for (index, &value) in chunk.iter().enumerate() {
+            indexes[count % CHUNK_ROWS] = index as u8;
+            count += usize::from(is_selected(value as usize));
+        }
+        visit_chunk(first_row, &indexes[..count]);
+    }
+}

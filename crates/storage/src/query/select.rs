@@ -2,6 +2,7 @@
 
 pub mod block_rows;
 pub mod cached_tuples;
+pub mod primary_ranks;
 pub mod selection;
 
 use super::plan::predicates::Predicates;

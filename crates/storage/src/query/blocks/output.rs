@@ -5,11 +5,12 @@ use super::json_member::MemberReader;
 use super::projector::Projector;
 use super::verify::Verifier;
 use super::view::BlockView;
+use crate::query::plan::predicates::Predicates;
 use crate::query::plan::segment_plan::SegmentPlan;
 use crate::query::plan::segment_plan::TaskPosting;
 use crate::query::plan::task::BlockTask;
 use crate::query::select::block_rows::{BlockRows, RowMatch};
-use crate::query::select::selection::{Batch, Selection};
+use crate::query::select::selection::Batch;
 use crate::snapshot::log_file::LogFile;
 use insitu_index::block::Rows;
 use insitu_index::codec::Result;
@@ -192,16 +193,16 @@ impl<'a> BatchWriter<'a> {
             self.plan.decider.get_shapes(),
             view.block.start.offset,
         );
-        let selection = self.plan.decider.predicates.selection;
+        let predicates = self.plan.decider.predicates;
         if self.batch.tuples.is_empty() {
             self.batch.start_offset = start;
         }
         self.batch.tuples.extend(
             matches
                 .iter()
-                .map(|&found| create_tuple(selection, rows, shapes, found)),
+                .map(|&found| create_tuple(predicates, rows, shapes, found)),
         );
-        if selection.needs_locators {
+        if predicates.selection.needs_locators {
             self.batch.locators.extend(
                 matches
                     .iter()
@@ -211,9 +212,9 @@ impl<'a> BatchWriter<'a> {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn create_tuple(
-    selection: &Selection<'_>,
+    predicates: &Predicates<'_>,
     rows: &Rows,
     shapes: &[Shape],
     found: RowMatch,
@@ -225,7 +226,7 @@ fn create_tuple(
         time: rows.times[row],
         steps: found.steps,
         resolution: attributes.resolution,
-        origin: selection.get_origin(attributes),
+        origin: predicates.get_origin(attributes),
     }
 }
 
@@ -236,6 +237,6 @@ fn is_needed(view: &BlockView<'_>, found: RowMatch) -> bool {
     let rows = view.get_rows();
     selection.projection.is_needed.is_none_or(|is_needed| {
         !selection.has_indexed_ids(shapes[rows.shapes[found.row as usize] as usize].attributes)
-            || is_needed(&create_tuple(selection, rows, shapes, found))
+            || is_needed(&create_tuple(view.plan.decider.predicates, rows, shapes, found))
     })
 }

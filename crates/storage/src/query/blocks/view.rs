@@ -7,7 +7,7 @@ use crate::query::plan::segment_plan::SegmentPlan;
 use crate::query::plan::task::BlockTask;
 use crate::query::plan::verdicts::VerdictTable;
 use crate::query::select::block_rows::RowMatch;
-use insitu_index::block::{Block, BlockReader, Column, Rows};
+use insitu_index::block::{Block, BlockReader, Column, Rows, visit_selected_rows};
 use insitu_index::codec::Result;
 use insitu_index::decimal::Decimal;
 use insitu_index::stored_rows::decode_stored_rows;
@@ -44,20 +44,14 @@ pub fn select_rows(
     is_selected: impl Fn(usize) -> bool,
     get_steps: impl Fn(usize) -> StepMask,
 ) {
-    const CHUNK_ROWS: usize = 1 << u8::BITS;
-    let mut indexes = [0u8; CHUNK_ROWS];
     matches.clear();
-    for (first_row, chunk) in (0..).step_by(CHUNK_ROWS).zip(shapes.chunks(CHUNK_ROWS)) {
-        let mut count = 0;
-        for (index, &shape) in chunk.iter().enumerate() {
-            indexes[count % CHUNK_ROWS] = index as u8;
-            count += usize::from(is_selected(shape as usize));
-        }
-        matches.extend(indexes[..count].iter().map(|&index| RowMatch {
-            row: first_row + u32::from(index),
-            steps: get_steps(chunk[usize::from(index)] as usize),
+    visit_selected_rows(shapes, is_selected, |first_row, indexes| {
+        let rows = indexes.iter().map(|&index| first_row + usize::from(index));
+        matches.extend(rows.map(|row| RowMatch {
+            row: row as u32,
+            steps: get_steps(shapes[row] as usize),
         }));
-    }
+    });
 }
 
 impl BlockView<'_> {

@@ -5,8 +5,9 @@ use crate::cache::tails::TailRow;
 use crate::query::node_snapshot::NodeSnapshot;
 use crate::query::scan::ScanTask;
 use crate::query::scan::tail::TailFilter;
+use crate::query::select::primary_ranks::PrimaryRanks;
 use crate::snapshot::log_file::LogFile;
-use insitu_index::block::{Block, BlockReader, FingerprintSet, PairRow, list_pairs};
+use insitu_index::block::{Block, BlockReader, FingerprintSet, PairRow, visit_pairs};
 use insitu_index::codec::Result;
 use insitu_index::events::{LocatedEvent, TimeRange};
 use insitu_model::links::{IdPresence, Pair};
@@ -17,6 +18,7 @@ use std::ops::ControlFlow;
 struct PairSearch<'a> {
     snapshot: &'a NodeSnapshot,
     fields: &'a IdFields,
+    primary_ranks: PrimaryRanks,
     rank: Rank,
     children: Option<FingerprintSet>,
     window: Window,
@@ -36,6 +38,7 @@ impl NodeSnapshot {
         let search = PairSearch {
             snapshot: self,
             fields,
+            primary_ranks: PrimaryRanks::new(fields),
             rank,
             children: children.map(FingerprintSet::new),
             window,
@@ -154,13 +157,13 @@ impl PairSearch<'_> {
     }
 
     fn search_blocks(&self, group: &BlockGroup<'_>) -> ControlFlow<()> {
-        let mut reader = BlockReader::default();
+        let (mut reader, mut pairs) = (BlockReader::default(), Vec::new());
         for block in &group.blocks {
             self.snapshot.report_progress()?;
             // The column has only the first trace ID of each row, and a scan knows which rows are hidden.
             let is_read = !block.times.ids.has_any(IdKinds::SEVERAL_TRACES)
                 && !group.file.may_hide_events(block.start.offset, block.times)
-                && (self.read_columns(group, block, &mut reader))
+                && (self.read_columns(group, block, &mut reader, &mut pairs))
                     .inspect_err(|error| group.segment.mark_damaged(error))
                     .is_ok();
             if !is_read {
@@ -170,36 +173,39 @@ impl PairSearch<'_> {
         ControlFlow::Continue(())
     }
 
+    /// `pairs` is a buffer.
     fn read_columns(
         &self,
         group: &BlockGroup<'_>,
         block: &Block,
         reader: &mut BlockReader,
+        pairs: &mut Vec<Pair>,
     ) -> Result<()> {
-        let create_pair = |row: &PairRow| {
-            (self.is_child(row.request) && self.window.contains(row.time)).then(|| Pair {
-                child: Id {
-                    rank: self.rank,
-                    fingerprint: row.request,
-                },
-                parent: Id {
-                    rank: self.fields.get_primary_rank(row.attributes.get_id_kinds()),
-                    fingerprint: row.trace,
-                },
-                time: row.time,
-            })
+        pairs.clear();
+        let mut add_pair = |row: &PairRow| {
+            if self.is_child(row.request) && self.window.contains(row.time) {
+                pairs.push(Pair {
+                    child: Id {
+                        rank: self.rank,
+                        fingerprint: row.request,
+                    },
+                    parent: Id {
+                        rank: self.primary_ranks.get_rank(row.attributes),
+                        fingerprint: row.trace,
+                    },
+                    time: row.time,
+                });
+            }
         };
-        let pairs = match self.snapshot.load_id_rows(group, block)? {
-            Some(rows) => Vec::from_iter(rows.pairs.iter().filter_map(create_pair)),
+        match self.snapshot.load_id_rows(group, block)? {
+            Some(rows) => rows.pairs.iter().for_each(add_pair),
             None => {
                 let work = &self.snapshot.work;
                 reader.load_id_columns(&group.segment.reader, work, block, group.shapes.len())?;
-                Vec::from_iter(
-                    list_pairs(reader, &group.shapes).filter_map(|row| create_pair(&row)),
-                )
+                visit_pairs(reader, &group.shapes, |row| add_pair(&row));
             }
-        };
-        (self.visit)(&pairs);
+        }
+        (self.visit)(pairs);
         Ok(())
     }
 

@@ -4,15 +4,17 @@ mod templates;
 
 use super::constants::get_constant_key;
 use crate::query::scan::prefilter::{Prefilter, Spelling};
+use crate::query::select::primary_ranks::PrimaryRanks;
 use crate::query::select::selection::Selection;
 use foldhash::HashMap;
 use insitu_formats::fingerprint_trace_id;
 use insitu_index::addresses::find_addresses;
-use insitu_index::dictionary::FieldKey;
+use insitu_index::dictionary::{Attributes, FieldKey};
 use insitu_index::directory::get_key;
 use insitu_index::grams::visit_grams;
 use insitu_index::summary::Summary;
 use insitu_index::words::{Alphabet, DIGITS, get_alphabet, get_word_key, is_hex_id};
+use insitu_model::links::TupleOrigin;
 use insitu_query::filter::{
     Alternatives, Filter, Predicate, REQUEST_ID_NAME, RequiredWord, SourceFields, Target, Test,
     WordKind,
@@ -72,6 +74,8 @@ pub struct Predicates<'a> {
     pub selection: &'a Selection<'a>,
     pub infos: Vec<PredicateInfo<'a>>,
     pub probes: Vec<Probe>,
+    /// Those of the selection's ID fields.
+    primary_ranks: PrimaryRanks,
     /// By the address of the predicate.
     indexes: HashMap<usize, usize>,
 }
@@ -91,9 +95,19 @@ impl<'a> Predicates<'a> {
             .map(|(index, info)| (std::ptr::from_ref(info.predicate).addr(), index));
         Predicates {
             selection,
+            primary_ranks: selection.ids.map(PrimaryRanks::new).unwrap_or_default(),
             indexes: indexes.collect(),
             infos,
             probes,
+        }
+    }
+
+    /// The origin of the tuple of a match that [`Selection::has_indexed_ids`].
+    #[inline]
+    pub fn get_origin(&self, attributes: Attributes) -> TupleOrigin {
+        TupleOrigin {
+            rank: self.primary_ranks.get_rank(attributes),
+            is_same_event: false,
         }
     }
 

@@ -249,7 +249,7 @@ impl SegmentPlan<'_> {
                             time,
                             steps,
                             resolution: attributes.resolution,
-                            origin: selection.get_origin(attributes),
+                            origin: self.decider.predicates.get_origin(attributes),
                         },
                     );
                 }

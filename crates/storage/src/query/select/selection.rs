@@ -12,13 +12,12 @@ use insitu_model::aggregate::{
     AggregateSpec, GroupBy, Sketch, ValueKinds, pack_elements, pack_nested_elements,
 };
 use insitu_model::facts::FactSpec;
-use insitu_model::links::TupleOrigin;
 use insitu_model::run_tuples::SharedTuples;
 use insitu_model::store::{StepScan, Tuple};
 use insitu_query::Micros;
 use insitu_query::extract::Extracts;
 use insitu_query::filter::{Filter, Predicate, SourceFields, Target, list_paired_elements};
-use insitu_query::ids::{IdFields, IdKinds, KEY_RANK, Rank};
+use insitu_query::ids::{IdFields, IdKinds, Rank};
 use insitu_query::label::Bump;
 use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
@@ -232,17 +231,6 @@ impl<'a> Selection<'a> {
         self.visit.is_none()
             && (self.ids)
                 .is_none_or(|ids| ids.is_default() && !kinds.has_any(IdKinds::SEVERAL_TRACES))
-    }
-
-    /// The origin of the tuple of a match that [`Self::has_indexed_ids`].
-    #[inline]
-    pub fn get_origin(&self, attributes: Attributes) -> TupleOrigin {
-        TupleOrigin {
-            rank: (self.ids).map_or(KEY_RANK, |ids| {
-                ids.get_primary_rank(attributes.get_id_kinds())
-            }),
-            is_same_event: false,
-        }
     }
 
     /// The smallest window that contains those of all steps.
