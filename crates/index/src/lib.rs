@@ -17,6 +17,7 @@ pub mod error_lines;
 pub mod events;
 pub mod grams;
 pub mod key_filter;
+mod key_table;
 pub mod merge;
 pub mod parts;
 pub mod postings;
@@ -115,7 +116,7 @@ impl Index {
             return directory.find_entries(keys, work);
         };
         let keys = Vec::from_iter(keys.iter().copied().filter(|&key| filter.may_contain(key)));
-        directory.find_entries(&keys, work)
+        (filter.find_entries(&keys)).map_or_else(|| directory.find_entries(&keys, work), Ok)
     }
 
     /// Builds the key filters that queries have lacked, as far as they evict nothing that is in use. The indexer calls

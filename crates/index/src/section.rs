@@ -176,6 +176,16 @@ impl SectionReader {
         sections.iter().map(check_section).collect()
     }
 
+    /// Has the kernel start to read `sections`, which ascend, without waiting for it.
+    pub fn prefetch_sections(&self, sections: &[Section]) {
+        for group in group_sections(sections) {
+            let (start, end) = (group[0].start, group[group.len() - 1].end);
+            if let length @ Some(_) = NonZeroU64::new(end.saturating_sub(start).into()) {
+                let _ = fadvise(&self.file, start.into(), length, Advice::WillNeed);
+            }
+        }
+    }
+
     pub fn read_decompressed(&self, section: Section, work: &Work) -> Result<Vec<u8>> {
         let mut buffer = Vec::new();
         let ranges = self.read_payloads(&[section], work, &mut buffer)?;

@@ -5,7 +5,9 @@ use super::reader::BlockReader;
 use super::rows::{Block, Column, visit_selected_rows};
 use crate::codec::{Decoder, Result, ensure};
 use crate::dictionary::Attributes;
+use crate::directory::get_key;
 use crate::events::Locator;
+use crate::key_table::KeyTable;
 use crate::section::SectionReader;
 use crate::shape_table::ShapeHead;
 use insitu_formats::Micros;
@@ -13,6 +15,7 @@ use insitu_model::store::Work;
 
 #[derive(Clone, Copy, Default)]
 struct IdRow {
+    fingerprint: u64,
     start: u32,
     end: u32,
     time: Micros,
@@ -20,6 +23,7 @@ struct IdRow {
 }
 
 /// An event with a request ID beside its trace ID.
+#[derive(Clone, Copy, Default)]
 pub struct PairRow {
     pub trace: u64,
     pub request: u64,
@@ -28,12 +32,10 @@ pub struct PairRow {
 }
 
 pub struct IdRows {
-    /// As [`super::IdColumn::fingerprints`] has them.
-    fingerprints: Vec<u64>,
-    /// By fingerprint: the start of its events in `rows`, and then the end of the last.
-    row_starts: Vec<u32>,
-    rows: Vec<IdRow>,
-    pub pairs: Vec<PairRow>,
+    /// Those with an ID, by its key.
+    rows: KeyTable<IdRow>,
+    /// By the key of the request.
+    pairs: KeyTable<PairRow>,
 }
 
 /// Visits the pairs in the columns that [`BlockReader::load_id_columns`] has loaded, in file order.
@@ -74,56 +76,55 @@ impl IdRows {
             length as u32
         })?;
 
-        // A counting sort by fingerprint. Each position moves from its fingerprint's start to the next one's.
-        let mut row_starts = vec![0u32; columns.traces.fingerprints.len() + 2];
-        for &index in &columns.traces.indexes {
-            row_starts[index as usize + 2] += 1;
-        }
-        for index in 1..row_starts.len() {
-            row_starts[index] += row_starts[index - 1];
-        }
-        let mut rows = vec![IdRow::default(); columns.shapes.len()];
+        let mut rows = Vec::with_capacity(columns.shapes.len());
         for (row, &index) in columns.traces.indexes.iter().enumerate() {
             let shape = &shapes[columns.shapes[row] as usize];
             let get_end = |length: &u32| start.wrapping_add(length.wrapping_add(shape.min_length));
             let end = lengths.get(row).map_or(block.length, get_end);
             ensure(start < end && end <= block.length, "row length")?;
-            let position = &mut row_starts[index as usize + 1];
-            rows[*position as usize] = IdRow {
-                start: std::mem::replace(&mut start, end),
+            rows.extend((index != 0).then(|| IdRow {
+                fingerprint: columns.get_fingerprint(row),
+                start,
                 end,
                 time: columns.times[row],
                 attributes: shape.attributes,
-            };
-            *position += 1;
+            }));
+            start = end;
         }
-        row_starts.pop();
         Ok(IdRows {
-            fingerprints: columns.traces.fingerprints,
-            row_starts,
-            rows,
-            pairs,
+            rows: KeyTable::new(&rows, |row| get_key(row.fingerprint)),
+            pairs: KeyTable::new(&pairs, |pair| get_key(pair.request)),
         })
     }
 
     /// In memory.
     pub fn get_size(&self) -> usize {
-        self.fingerprints.capacity() * (size_of::<u64>() + size_of::<u32>())
-            + self.rows.len() * size_of::<IdRow>()
-            + self.pairs.capacity() * size_of::<PairRow>()
+        self.rows.get_size() + self.pairs.get_size()
     }
 
-    /// Like [`super::TraceLookup::find_events`].
-    pub fn find_events(&self, block: &Block, traces: &FingerprintSet, kinds: u8) -> Vec<Locator> {
+    /// The pairs whose request has one of the distinct directory `keys`.
+    pub fn list_pairs(&self, keys: impl Iterator<Item = u32>) -> impl Iterator<Item = &PairRow> {
+        keys.flat_map(|key| {
+            (self.pairs.get_bucket(key).iter()).filter(move |pair| get_key(pair.request) == key)
+        })
+    }
+
+    /// Like [`super::TraceLookup::find_events`], for those of `traces` that have one of the distinct directory `keys`.
+    pub fn find_events(
+        &self,
+        block: &Block,
+        keys: impl Iterator<Item = u32>,
+        (traces, kinds): (&FingerprintSet, u8),
+    ) -> Vec<Locator> {
         let mut locators = Vec::new();
-        for (index, &fingerprint) in self.fingerprints.iter().enumerate().skip(1) {
-            if !traces.contains(fingerprint) {
-                continue;
-            }
-            let range = self.row_starts[index] as usize..self.row_starts[index + 1] as usize;
-            let has_kind =
-                |row: &&IdRow| kinds == u8::MAX || row.attributes.get_id_kinds().has_any(kinds);
-            locators.extend(self.rows[range].iter().filter(has_kind).map(|row| Locator {
+        for key in keys {
+            let is_selected = |row: &&IdRow| {
+                get_key(row.fingerprint) == key
+                    && (kinds == u8::MAX || row.attributes.get_id_kinds().has_any(kinds))
+                    && traces.contains(row.fingerprint)
+            };
+            let rows = self.rows.get_bucket(key).iter().filter(is_selected);
+            locators.extend(rows.map(|row| Locator {
                 excess_length: 0,
                 offset: block.start.offset + u64::from(row.start),
                 frames: block.get_frames(row.start.into()..row.end.into()),

@@ -85,6 +85,14 @@ impl Block {
         }
     }
 
+    /// The sections of all columns but the numeric ones.
+    pub fn get_columns_section(&self) -> Section {
+        Section {
+            start: self.position,
+            end: self.get_section(Column::Requests).end,
+        }
+    }
+
     pub(crate) fn get_section(&self, column: Column) -> Section {
         let start = self.column_sizes[..column as usize]
             .iter()

@@ -32,13 +32,19 @@ pub struct RowClass {
     pub service: Option<Box<[u8]>>,
 }
 
-pub struct TailRow {
-    pub locator: Locator,
+/// Packed, so that a [`TailRow`] has no padding for it.
+#[repr(Rust, packed)]
+pub struct RowIds {
     /// Of the first trace ID and of the request ID. 0 stands for none.
     pub fingerprints: [u64; 2],
+    pub kinds: IdKinds,
+}
+
+pub struct TailRow {
+    pub locator: Locator,
+    pub ids: RowIds,
     /// An index into its piece's `classes`.
     pub class: u8,
-    pub kinds: IdKinds,
     /// See [`is_verbatim`].
     pub is_verbatim: bool,
 }
@@ -107,6 +113,19 @@ pub fn is_verbatim(event: &Event<'_>) -> bool {
     event.parts.len() == 1 && event.raw.is_ascii() && has_only_simple_escapes(event.raw)
 }
 
+impl RowIds {
+    pub fn new(event: &Event<'_>, fingerprint_seed: u64) -> RowIds {
+        let get_fingerprint = |id: Option<&[u8]>| {
+            id.and_then(|id| fingerprint_trace_id(fingerprint_seed, id))
+                .unwrap_or(0)
+        };
+        RowIds {
+            fingerprints: [event.trace_id, event.request_id].map(get_fingerprint),
+            kinds: IdKinds::from_event(event),
+        }
+    }
+}
+
 impl TailRows {
     /// False if `located` has one class too many, and was not added.
     pub fn add_event(&mut self, located: &LocatedEvent<'_, '_>, fingerprint_seed: u64) -> bool {
@@ -121,19 +140,14 @@ impl TailRows {
             });
             self.classes.len() - 1
         });
-        let get_fingerprint = |id: Option<&[u8]>| {
-            id.and_then(|id| fingerprint_trace_id(fingerprint_seed, id))
-                .unwrap_or(0)
-        };
         if class >= MAX_CLASS_COUNT {
             return false;
         }
         self.times.add_event(event);
         self.rows.push(TailRow {
             locator: located.locator.clone(),
-            fingerprints: [event.trace_id, event.request_id].map(get_fingerprint),
+            ids: RowIds::new(event, fingerprint_seed),
             class: class as u8,
-            kinds: IdKinds::from_event(event),
             is_verbatim: is_verbatim(event),
         });
         true

@@ -28,6 +28,9 @@ use std::sync::atomic::Ordering;
 use verify::Verifier;
 use view::{BlockView, select_rows};
 
+/// If this many first tasks of a group have all read their columns, the others probably will.
+const PREFETCH_TASK_COUNT: usize = 2;
+
 /// What the rows of one block are decided for.
 enum Goal<'a> {
     /// Their number for each step, which is added to these.
@@ -111,11 +114,9 @@ impl NodeSnapshot {
             Vec::new(),
         );
         let (mut counts, mut ranked_tuples) = (vec![0; selection.steps.len()], Vec::new());
-        for index in group
-            .tasks
-            .clone()
-            .filter(|&index| plan.tasks[index].row_count > 0)
-        {
+        let indexes = (group.tasks.clone()).filter(|&index| plan.tasks[index].row_count > 0);
+        let mut column_read_count = 0;
+        for (task_count, index) in (1..).zip(indexes) {
             let task = &plan.tasks[index];
             (view.task, view.block, view.table) =
                 (task, &plan.blocks[task.block], &plan.tables[task.table]);
@@ -140,8 +141,14 @@ impl NodeSnapshot {
             } else if is_grouped && !output.find_varying_shapes(task) {
                 Ok(())
             } else {
-                view.find_matches(goal, &mut matches, &mut verifier, &mut output, sink)
+                let result =
+                    view.find_matches(goal, &mut matches, &mut verifier, &mut output, sink);
+                column_read_count += usize::from(view.has_read_columns());
+                result
             };
+            if [task_count, column_read_count] == [PREFETCH_TASK_COUNT; 2] {
+                plan.prefetch_columns(group, index);
+            }
             if let Err(error) = result {
                 plan.segment.mark_damaged(&error);
                 output.batch.flush(task.file, sink)?;

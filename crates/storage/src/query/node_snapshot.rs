@@ -1,5 +1,6 @@
 //! The state of one query on this node, which all of its calls share.
 
+use crate::cache::tails::RowIds;
 use crate::query::aggregates::last_count::LastCount;
 use crate::query::lines::last_search::LastSearch;
 use crate::query::report::findings::Findings;
@@ -19,6 +20,9 @@ use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
+
+/// By generation ID and start offset, the rows of the short ends of files that a scan has parsed.
+type RestRows = HashMap<(u64, u64), Arc<[RowIds]>>;
 
 pub struct NodeSnapshot {
     pub shared: Arc<Shared>,
@@ -45,6 +49,7 @@ pub struct NodeSnapshot {
     pub shared_identities: HashMap<usize, u64>,
     pub findings: Arc<Mutex<Findings>>,
     pub scanned_ranges: Mutex<Vec<ScannedRange>>,
+    pub rest_rows: Mutex<RestRows>,
     pub last_search: Mutex<Option<Arc<LastSearch>>>,
     pub last_count: Mutex<Option<LastCount>>,
 }
@@ -76,6 +81,7 @@ impl NodeSnapshot {
             shared_identities: HashMap::default(),
             findings,
             scanned_ranges: Mutex::default(),
+            rest_rows: Mutex::default(),
             last_search: Mutex::default(),
             last_count: Mutex::default(),
         }

@@ -17,6 +17,7 @@ mod layouts;
 mod links;
 mod live_tail;
 mod long_lines;
+mod lookups;
 mod partitions;
 mod prefilters;
 mod pruning;

@@ -237,6 +237,11 @@ fn is_needed(view: &BlockView<'_>, found: RowMatch) -> bool {
     let rows = view.get_rows();
     selection.projection.is_needed.is_none_or(|is_needed| {
         !selection.has_indexed_ids(shapes[rows.shapes[found.row as usize] as usize].attributes)
-            || is_needed(&create_tuple(view.plan.decider.predicates, rows, shapes, found))
+            || is_needed(&create_tuple(
+                view.plan.decider.predicates,
+                rows,
+                shapes,
+                found,
+            ))
     })
 }

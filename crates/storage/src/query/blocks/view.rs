@@ -60,6 +60,11 @@ impl BlockView<'_> {
         &self.reader.rows
     }
 
+    /// Whether the block's rows have come from its columns.
+    pub fn has_read_columns(&self) -> bool {
+        self.task.stored.is_empty() && !self.reader.rows.shapes.is_empty()
+    }
+
     /// Stored rows come with all columns.
     pub fn load_columns(&mut self, columns: &[Column]) -> Result<()> {
         let (plan, shapes) = (self.plan, self.plan.decider.get_shapes());

@@ -25,12 +25,17 @@ const GROUP_COST: Cost = 8 * BLOCK_COST;
 /// A decoded row takes about 35 bytes. The blocks of a larger lookup would evict each other before their next use.
 const MAX_CACHED_ROW_COUNT: u64 = 250_000;
 
+/// The index of a block, and a key that the trace directory has in it. The key is 0 in a lookup of any ID.
+type Candidate = (u32, u32);
+
 /// Blocks of one file that the trace directory names, in file order.
 pub struct BlockGroup<'a> {
     pub segment: &'a Segment,
     pub shapes: Arc<Vec<ShapeHead>>,
     pub file: &'a LogFile,
     pub blocks: Vec<Block>,
+    /// The start offset of a block and a key in it, ascending. `None` if the lookup is for any ID.
+    keys: Option<Vec<(u64, u32)>>,
     /// The lookup has so few blocks that the cache of decoded IDs can hold them.
     is_cacheable: bool,
 }
@@ -45,6 +50,24 @@ pub struct IdLookup<'a> {
 }
 
 impl BlockGroup<'_> {
+    /// The ascending keys that the trace directory has in `block`, among those of the lookup. `None` stands for any key.
+    fn list_keys(&self, block: &Block) -> Option<impl Iterator<Item = u32>> {
+        let keys = self.keys.as_ref()?;
+        let start = keys.partition_point(|&(offset, _)| offset < block.start.offset);
+        let own_keys = keys[start..]
+            .iter()
+            .take_while(|(it, _)| *it == block.start.offset);
+        Some(own_keys.map(|&(_, key)| key))
+    }
+
+    /// The few blocks of a small lookup are usually decoded already.
+    fn prefetch_columns(&self) {
+        if !self.is_cacheable {
+            let sections = Vec::from_iter(self.blocks.iter().map(Block::get_columns_section));
+            self.segment.reader.prefetch_sections(&sections);
+        }
+    }
+
     fn estimate_cost(&self) -> Cost {
         let is_compressed = self.file.content.generation.is_compressed;
         self.blocks.len() as Cost
@@ -57,16 +80,18 @@ impl BlockGroup<'_> {
 }
 
 impl NodeSnapshot {
-    /// The decoded IDs of `block`, if recent lookups have visited it often.
+    /// The decoded IDs of `block` if recent lookups have visited it often, and the keys to look up in them.
     pub fn load_id_rows(
         &self,
         group: &BlockGroup<'_>,
         block: &Block,
-    ) -> Result<Option<Arc<IdRows>>> {
-        if !group.is_cacheable {
+    ) -> Result<Option<(Arc<IdRows>, impl Iterator<Item = u32>)>> {
+        let Some(keys) = group.list_keys(block).filter(|_| group.is_cacheable) else {
             return Ok(None);
-        }
-        (self.shared.id_row_cache).load_rows(group.segment, (block, &group.shapes), &self.work)
+        };
+        let cache = &self.shared.id_row_cache;
+        let rows = cache.load_rows(group.segment, (block, &group.shapes), &self.work)?;
+        Ok(rows.map(|rows| (rows, keys)))
     }
 
     /// Passes the indexed content that `lookup` selects to `search_blocks`, and the rest to `scan`.
@@ -80,8 +105,8 @@ impl NodeSnapshot {
         let mut scan_tasks = self.list_scan_tasks(lookup.window);
         let segments = self.list_candidate_blocks(lookup, &mut scan_tasks);
         let cost = segments.len() as Cost * SEGMENT_COST;
-        let results = pool.map(&segments, cost, |(used, indexes)| {
-            self.group_blocks(lookup, used, indexes)
+        let results = pool.map(&segments, cost, |(used, candidates)| {
+            self.group_blocks(lookup, used, candidates)
         });
         let mut groups = Vec::new();
         for ((used, _), result) in segments.iter().zip(results) {
@@ -96,7 +121,15 @@ impl NodeSnapshot {
             group.is_cacheable = row_count <= MAX_CACHED_ROW_COUNT;
         }
         let cost = groups.iter().map(BlockGroup::estimate_cost).sum();
-        if pool.run(&groups, cost, search_blocks).is_continue() {
+        let search_group = |&index: &usize| {
+            // The disk reads the next group while this one is decoded.
+            let first_index = if index == 0 { 0 } else { index + 1 };
+            let next_groups = groups.iter().take(index + 2).skip(first_index);
+            next_groups.for_each(BlockGroup::prefetch_columns);
+            search_blocks(&groups[index])
+        };
+        let indexes = Vec::from_iter(0..groups.len());
+        if pool.run(&indexes, cost, search_group).is_continue() {
             scan_tasks.retain(|task| {
                 task.times
                     .is_none_or(|times| times.ids.has_any(lookup.kinds))
@@ -106,20 +139,22 @@ impl NodeSnapshot {
         }
     }
 
-    /// The segments that may have one of the IDs, each with the indexes of those blocks in ascending order. Adds
-    /// the segments whose directory is damaged to `scan_tasks`.
+    /// The segments that may have one of the IDs, each with its candidates in ascending order. Adds the segments
+    /// whose directory is damaged to `scan_tasks`.
     fn list_candidate_blocks<'a>(
         &'a self,
         lookup: &IdLookup<'_>,
         scan_tasks: &mut Vec<ScanTask<'a>>,
-    ) -> Vec<(&'a SegmentUse, Vec<u32>)> {
+    ) -> Vec<(&'a SegmentUse, Vec<Candidate>)> {
         let segments = self.segments.iter().filter(|used| {
             let mut chunks = used.extents.iter().map(|(_, extent)| &extent.chunk);
             used.window.overlaps(lookup.window)
                 && chunks.any(|chunk| chunk.times.ids.has_any(lookup.kinds))
         });
         let Some(fingerprints) = lookup.fingerprints else {
-            let list_all = |used: &SegmentUse| (0..used.segment.get_block_count() as u32).collect();
+            let list_all = |used: &SegmentUse| {
+                Vec::from_iter((0..used.segment.get_block_count() as u32).map(|index| (index, 0)))
+            };
             return segments.map(|used| (used, list_all(used))).collect();
         };
         let mut keys: Vec<u32> = fingerprints.iter().copied().map(get_key).collect();
@@ -137,10 +172,12 @@ impl NodeSnapshot {
                 match &result {
                     Ok(entries) => {
                         let entries = used.get_trace_directory().select_entries(entries);
-                        let mut indexes = Vec::from_iter(entries.into_iter().map(Entry::get_block));
-                        indexes.sort_unstable();
-                        indexes.dedup();
-                        found.push((used, indexes));
+                        let create_candidate = |entry: Entry| (entry.get_block(), entry.get_key());
+                        let mut candidates =
+                            Vec::from_iter(entries.into_iter().map(create_candidate));
+                        candidates.sort_unstable();
+                        candidates.dedup();
+                        found.push((used, candidates));
                     }
                     Err(error) => {
                         scan_tasks.extend(self.replace_by_scans(used, lookup.window, error))
@@ -148,7 +185,7 @@ impl NodeSnapshot {
                 }
             }
         }
-        found.retain(|(_, indexes)| !indexes.is_empty());
+        found.retain(|(_, candidates)| !candidates.is_empty());
         found
     }
 
@@ -156,13 +193,14 @@ impl NodeSnapshot {
         &'a self,
         lookup: &IdLookup<'_>,
         used: &'a SegmentUse,
-        indexes: &[u32],
+        candidates: &[Candidate],
     ) -> Result<Vec<BlockGroup<'a>>> {
         let segment = &*used.segment;
         let blocks = self.shared.index.load_block_table(segment, &self.work)?;
         let shapes = self.shared.index.load_shape_heads(segment, &self.work)?;
         let mut groups: Vec<BlockGroup<'a>> = Vec::new();
-        for &index in indexes {
+        for candidates in candidates.chunk_by(|left, right| left.0 == right.0) {
+            let (index, _) = candidates[0];
             let position = used
                 .extents
                 .partition_point(|(_, extent)| extent.blocks.end <= index);
@@ -195,8 +233,12 @@ impl NodeSnapshot {
                     shapes: shapes.clone(),
                     file,
                     blocks: vec![block.clone()],
+                    keys: lookup.fingerprints.map(|_| Vec::new()),
                     is_cacheable: false,
                 }),
+            }
+            if let Some(keys) = groups.last_mut().and_then(|group| group.keys.as_mut()) {
+                keys.extend(candidates.iter().map(|&(_, key)| (block.start.offset, key)));
             }
         }
         Ok(groups)

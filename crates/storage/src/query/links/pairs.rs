@@ -1,7 +1,7 @@
 //! Finds the pairs of IDs that events have, and the kinds of IDs that a range has at all.
 
 use super::lookup::{BlockGroup, IdLookup};
-use crate::cache::tails::TailRow;
+use crate::cache::tails::RowIds;
 use crate::query::node_snapshot::NodeSnapshot;
 use crate::query::scan::ScanTask;
 use crate::query::scan::tail::TailFilter;
@@ -198,7 +198,7 @@ impl PairSearch<'_> {
             }
         };
         match self.snapshot.load_id_rows(group, block)? {
-            Some(rows) => rows.pairs.iter().for_each(add_pair),
+            Some((rows, keys)) => rows.list_pairs(keys).for_each(add_pair),
             None => {
                 let work = &self.snapshot.work;
                 reader.load_id_columns(&group.segment.reader, work, block, group.shapes.len())?;
@@ -210,7 +210,7 @@ impl PairSearch<'_> {
     }
 
     fn scan(&self, task: &ScanTask<'_>) -> ControlFlow<()> {
-        let is_needed = |row: &TailRow| {
+        let is_needed = |row: &RowIds| {
             let [_, request] = row.fingerprints;
             row.kinds.has_any(IdKinds::SEVERAL_TRACES)
                 || row.kinds.has_any(IdKinds::PAIRED_REQUEST) && self.is_child(request)

@@ -2,7 +2,7 @@
 
 use super::lookup::{BlockGroup, IdLookup};
 use super::steps::StepMatcher;
-use crate::cache::tails::TailRow;
+use crate::cache::tails::RowIds;
 use crate::content::located::LocatedReader;
 use crate::query::aggregates::causes::build_parsed_event;
 use crate::query::lines::create_line;
@@ -106,8 +106,10 @@ impl EventSearch<'_> {
                 self.scan(&ScanTask::from_block(file, block))?;
                 continue;
             }
-            let find_events = |rows: Option<Arc<IdRows>>| match rows {
-                Some(rows) => Ok(rows.find_events(block, &self.fingerprints, self.kinds)),
+            let find_events = |rows: Option<(Arc<IdRows>, _)>| match rows {
+                Some((rows, keys)) => {
+                    Ok(rows.find_events(block, keys, (&self.fingerprints, self.kinds)))
+                }
                 None => lookup.find_events(
                     (&group.segment.reader, work),
                     (block, &group.shapes),
@@ -160,10 +162,10 @@ impl EventSearch<'_> {
     }
 
     fn scan(&self, task: &ScanTask<'_>) -> ControlFlow<()> {
-        let is_needed = |row: &TailRow| {
+        let is_needed = |row: &RowIds| {
             row.kinds.has_any(IdKinds::SEVERAL_TRACES)
-                || (row.fingerprints.iter())
-                    .any(|&fingerprint| self.fingerprints.contains(fingerprint))
+                || (row.fingerprints.into_iter())
+                    .any(|fingerprint| self.fingerprints.contains(fingerprint))
         };
         self.snapshot
             .scan_candidates(task, &TailFilter::Rows(&is_needed), |located| {

@@ -79,6 +79,29 @@ pub struct SegmentPlan<'a> {
     pub groups: Vec<TaskGroup>,
 }
 
+impl SegmentPlan<'_> {
+    /// Prefetches the columns of the tasks of `group` after `task_index`, which has read its own, and those of the next
+    /// older group. With a cold page cache, each block would otherwise wait for a disk request of its own.
+    pub fn prefetch_columns(&self, group: &TaskGroup, task_index: usize) {
+        let is_counted = |task: &BlockTask<'_>| task.is_counted(&self.blocks[task.block]);
+        let reads_counted_tasks = is_counted(&self.tasks[task_index]);
+        let reads_columns = |task: &&BlockTask<'_>| {
+            task.row_count > 0
+                && task.stored.is_empty()
+                && (reads_counted_tasks || !is_counted(task))
+        };
+        let Range { start, end } = group.tasks;
+        // A search usually ends after its first groups.
+        let needs_older_tasks = !self.decider.predicates.selection.needs_locators;
+        let older_count = start.min(end - start) * usize::from(needs_older_tasks);
+        for range in [task_index + 1..end, start - older_count..start] {
+            let tasks = self.tasks[range].iter().filter(reads_columns);
+            let sections = tasks.map(|task| self.blocks[task.block].get_columns_section());
+            (self.segment.reader).prefetch_sections(&Vec::from_iter(sections));
+        }
+    }
+}
+
 /// Sorts `entries` by task, and returns each task's index with its range of them.
 pub fn group_by_task<T>(
     entries: &mut [T],

@@ -3,7 +3,7 @@
 use super::ScanTask;
 use super::tail_rows::list_step_candidates;
 use super::unindexed::MIN_SHARED_BYTES;
-use crate::cache::tails::{TailPiece, TailRead, TailRow, TailRows};
+use crate::cache::tails::{RowIds, TailPiece, TailRead, TailRows};
 use crate::content::EventStream;
 use crate::content::located::LocatedReader;
 use crate::query::node_snapshot::NodeSnapshot;
@@ -17,10 +17,15 @@ use std::sync::atomic::Ordering;
 /// Parsing a shorter range again costs less than keeping it. A piece ends after the read that brings it to the upper bound.
 const PIECE_BYTES: Range<u64> = 16 << 10..256 << 10;
 
+/// A snapshot keeps the IDs of this many ends of files, each with up to this many bytes and rows. That takes 100 kB at most.
+const MAX_REST_COUNT: usize = 16;
+const MAX_REST_BYTES: u64 = 2 * PIECE_BYTES.start;
+const MAX_REST_ROW_COUNT: usize = 256;
+
 /// The rows of a tail that a scan must parse and visit.
 pub enum TailFilter<'a> {
     Steps(&'a Predicates<'a>),
-    Rows(&'a dyn Fn(&TailRow) -> bool),
+    Rows(&'a dyn Fn(&RowIds) -> bool),
 }
 
 impl NodeSnapshot {
@@ -48,7 +53,7 @@ impl NodeSnapshot {
         mut visit: impl FnMut(Option<LocatedEvent<'_, '_>>) -> ControlFlow<()>,
     ) -> ControlFlow<()> {
         if !self.is_live_tail(task) {
-            return self.scan(task, visit);
+            return self.scan_rest(task, filter, visit);
         }
         let file = task.file;
         let mut pieces = (self.shared.tail_cache).get_pieces(
@@ -66,7 +71,7 @@ impl NodeSnapshot {
                 rows.partition_point(|row| row.locator.frames.start < rest.start.offset);
             let mut locators: Vec<_> = match filter {
                 TailFilter::Rows(is_needed) => (rows[first_row..].iter())
-                    .filter(|row| is_needed(row))
+                    .filter(|row| is_needed(&row.ids))
                     .map(|row| row.locator.clone())
                     .collect(),
                 TailFilter::Steps(predicates) => {
@@ -88,13 +93,47 @@ impl NodeSnapshot {
         drop(reader);
         file.oldest_scanned_time
             .fetch_min(times.min, Ordering::Relaxed);
-        self.scan(&rest, visit)?;
+        self.scan_rest(&rest, filter, visit)?;
         if let Some(rest_times) = self.find_times(&rest) {
             self.scanned_ranges.lock().push(ScannedRange {
                 generation: file.content.generation.id,
                 offsets: task.start.offset..u64::MAX,
                 times: times.merge(rest_times),
             });
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// Like [`Self::scan`]. A short end of a file is parsed once for the snapshot, and again only if `filter` needs one of
+    /// its rows.
+    fn scan_rest(
+        &self,
+        task: &ScanTask<'_>,
+        filter: &TailFilter<'_>,
+        mut visit: impl FnMut(Option<LocatedEvent<'_, '_>>) -> ControlFlow<()>,
+    ) -> ControlFlow<()> {
+        if task.times.is_some() || task.end.is_some() || task.get_length() > MAX_REST_BYTES {
+            return self.scan(task, visit);
+        }
+        let key = (task.file.get_generation_id(), task.start.offset);
+        let known_rows = self.rest_rows.lock().get(&key).cloned();
+        match (known_rows, filter) {
+            (Some(rows), TailFilter::Rows(is_needed)) if !rows.iter().any(is_needed) => {
+                return self.report_progress();
+            }
+            (Some(_), _) => return self.scan(task, visit),
+            (None, _) => {}
+        }
+        let mut rows = Vec::new();
+        self.scan(task, |located| {
+            let seed = self.shared.fingerprint_seed;
+            rows.extend(located.as_ref().map(|it| RowIds::new(it.event, seed)));
+            visit(located)
+        })?;
+        let has_read_error = self.findings.lock().has_read_error;
+        let mut rest_rows = self.rest_rows.lock();
+        if !has_read_error && rows.len() <= MAX_REST_ROW_COUNT && rest_rows.len() < MAX_REST_COUNT {
+            rest_rows.insert(key, rows.into());
         }
         ControlFlow::Continue(())
     }

@@ -143,6 +143,7 @@ impl NodeSnapshot {
             shared_identities: self.shared_identities.clone(),
             findings: self.findings.clone(),
             scanned_ranges: Mutex::default(),
+            rest_rows: Mutex::default(),
             last_count: Mutex::default(),
             last_search: Mutex::default(),
         }
