@@ -16,3 +16,20 @@ Written to run three at a time, they chose loopback addresses by process ID, had
 The scripts' durations add up to about 3,700 s, and the longest is about 180 s.
 
 **Changed script.** That of 1491 sent 280 exports, of which a loaded debug build admitted as few as 121, so it never reached the limit of 256. It now sends more until that many run.
+
+## Races in the scripts
+
+One script's read-only remount failed in CI, since the agent had a file open for writing. Two whole runs at a load average of 200 to 1,400 then had only one failure,
+so load alone finds little. Ten runs of each of the 88 newest strict scripts found two more, which do not need load.
+
+| Script | Race | Now |
+| --- | --- | --- |
+| 2207, 2312 | `EBUSY` during a save | The remount is repeated until it succeeds |
+| 2206, in 9 of 42 runs | A ping of the displaced machine flags results for a minute, which the script took for a fix | It waits until the flag has expired. The result is then wrong in 24 of 24 |
+| 2343, in 1 of 10 | The unit's limit was removed before the agent had read its burst | It searches first. The other order is the open bug 2471 |
+| 2041, at a load of 1,000 | Two queries held the memory for longer than the third may wait | That counts as a failed set-up. An earlier truncation still fails |
+| 2142, 2143, 2153, by reading | Events left an alert's window of 5 or 6 s before a late evaluation | They are written again |
+| 2348 and session-end.test.js, by reading | Sleeps in place of a follower's output, and a session of 5 s in which a page had to load | It waits for the lines, and the session has 30 s |
+
+A longer limit for 2145 was tried and undone: at 20 s, release 0.4.0 passes too.
+Runs of 179 scripts with a clock shifted to just before and after midnight showed no dependence on the time of day. The shift does not reach file times, so a dozen scripts that rely on those were not judged.

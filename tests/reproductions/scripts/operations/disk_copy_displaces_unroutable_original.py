@@ -32,7 +32,9 @@ def reproduce(fleet):
     is_clone_ready = fleet.wait_until_ready("clone")
     write_log(fleet.get_log_path("web-1"), ["payment failed"] * 5, time.time())
     time.sleep(10)
-    result = fleet.run_query("search", "failed", "--since", "1m")
+    # If the original pings a peer at the right moment, results name a second machine, but only for a minute.
+    fleet.wait_for_complete_result(120)
+    result = fleet.run_query("search", "failed", "--since", "5m")
     has_gap = any(gap["reason"] != "before_oldest_log" for gap in result.nodes["web-1"]["gaps"])
     return len(result.texts) == 5 or result.status != "complete" or has_gap, (
         f"the hook: {hook_output}; clone ready: {is_clone_ready}; {len(result.texts)} of 5 lines: {result.describe()}"
