@@ -189,13 +189,7 @@ impl<'a> BatchWriter<'a> {
                 partition.wrapping_sub(self.partitions.start) < self.partitions.len()
             }));
         }
-        if self.existence_steps != 0 && run.groups.is_empty() {
-            let is_redundant = find_redundant_tuples(&run.tuples, self.existence_steps);
-            if is_redundant.contains(&true) {
-                run = Cow::Owned(filter_run(&run, |index, _| !is_redundant[index]));
-            }
-        }
-        run
+        remove_redundant_tuples(run, self.existence_steps)
     }
 
     /// Emits the tuples of `run` in `range`, which is not empty, as one batch per partition if they fit.
@@ -277,6 +271,20 @@ impl<'a> BatchWriter<'a> {
         }
         (indexes, bounds)
     }
+}
+
+/// `run` without the tuples that a [`BatchWriter`] with `existence_steps` leaves out.
+pub fn remove_redundant_tuples(
+    run: Cow<'_, TupleRun>,
+    existence_steps: StepMask,
+) -> Cow<'_, TupleRun> {
+    if existence_steps != 0 && run.groups.is_empty() {
+        let is_redundant = find_redundant_tuples(&run.tuples, existence_steps);
+        if is_redundant.contains(&true) {
+            return Cow::Owned(filter_run(&run, |index, _| !is_redundant[index]));
+        }
+    }
+    run
 }
 
 /// For each tuple, whether a later one of its trace has all its steps, and those are `existence_steps`.

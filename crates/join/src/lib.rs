@@ -41,7 +41,9 @@ mod trace_duration;
 mod trace_facts;
 mod trace_table;
 
-pub use batch_writer::{BatchWriter, MAX_PARTITIONS, filter_run, measure_groups};
+pub use batch_writer::{
+    BatchWriter, MAX_PARTITIONS, filter_run, measure_groups, remove_redundant_tuples,
+};
 pub use clocks::{ClockOffset, Clocks, OffsetPeriod, TraceEvent};
 pub use collector::{JoinResult, Winner};
 pub use copies::{CopyEvidence, ReusableSteps, get_copy_window, split_overlapping};

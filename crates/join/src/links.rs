@@ -19,8 +19,10 @@ mod keyless;
 mod lines;
 mod members;
 mod node;
+mod offers;
 mod packing;
 mod parents;
+mod partitions;
 mod time_set;
 
 pub use time_set::normalize_times;
@@ -31,9 +33,11 @@ pub use graph::{LinkGraph, LinkGraphBuilder};
 pub use keyless::{KeylessCollector, KeylessTuples, SortedIds};
 pub use lines::{VisitParsedLine, visit_parsed_trace_lines, visit_trace_events};
 pub use members::{Member, MemberSearch, list_own_ids};
-pub use node::{TooManyLinks, answer_request, pack_partitions};
+pub use node::{TooManyLinks, answer_request};
+pub use offers::{OfferedLinks, answer_selection, encode_offer};
 pub use packing::{decode_ids, decode_links, encode_ids, encode_links};
 pub use parents::ParentSearch;
+pub use partitions::{NeededChildren, pack_partitions};
 
 use crate::{IdFilter, scale_hash};
 use insitu_model::links::IdPresence;
@@ -95,6 +99,13 @@ fn round_to_hours(window: Window) -> Window {
         since: window.since.saturating_sub(window.since.rem_euclid(HOUR)),
         until: (window.until).saturating_add((HOUR - window.until.rem_euclid(HOUR)) % HOUR),
     }
+}
+
+/// The index of `value` in `values`, which ascend. It is found sooner if it is at `hint` or just after.
+#[inline]
+fn find_near<T: Ord>(values: &[T], hint: usize, value: &T) -> Option<usize> {
+    let near = (values.iter().enumerate().skip(hint).take(2)).find(|entry| entry.1 == value);
+    near.map_or_else(|| values.binary_search(value).ok(), |entry| Some(entry.0))
 }
 
 /// Which of `partition_count` hash partitions an ID is in.

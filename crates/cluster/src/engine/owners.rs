@@ -15,6 +15,7 @@ use insitu_join::JoinResult;
 use insitu_model::coverage::GapReason;
 use insitu_protocol::timeouts::{MAX_POLL_PERIOD, PROBE_PERIOD, ROUND_TIMEOUT};
 use insitu_protocol::{BUNDLE_LEVEL, FeatureLevel, NodeIndex, Usage, Value, decode};
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -261,10 +262,35 @@ impl Pass<'_> {
 
     /// `partition_bytes` is `None` unless relays can pull the partitions in bundles.
     pub fn place_owners(&self, owner_count: u32, partition_bytes: Option<u64>) -> OwnerPlacement {
-        let (nodes, seed) = (
+        self.place_owners_on(
             self.manifest.list_live_nodes(),
-            self.session.query.id as u32,
-        );
+            owner_count,
+            partition_bytes,
+        )
+    }
+
+    /// Like [`Self::place_owners`], but on other nodes than `senders` if those are enough, also for substitutes.
+    pub fn place_idle_owners(
+        &self,
+        owner_count: u32,
+        partition_bytes: Option<u64>,
+        senders: &Senders,
+    ) -> OwnerPlacement {
+        let busy_nodes = BTreeSet::from_iter(senders.targets.iter().map(|target| target.node));
+        let mut nodes = self.manifest.list_live_nodes();
+        if nodes.len() >= busy_nodes.len() + (owner_count + owner_count.div_ceil(4)) as usize {
+            nodes.retain(|node| !busy_nodes.contains(node));
+        }
+        self.place_owners_on(nodes, owner_count, partition_bytes)
+    }
+
+    fn place_owners_on(
+        &self,
+        nodes: Vec<NodeIndex>,
+        owner_count: u32,
+        partition_bytes: Option<u64>,
+    ) -> OwnerPlacement {
+        let seed = self.session.query.id as u32;
         let topology = self.session.get_topology();
         let is_direct = self.request.options.plan.direct_shuffle;
         let has_bundles = self.manifest.get_feature_level() >= BUNDLE_LEVEL

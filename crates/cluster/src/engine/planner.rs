@@ -4,12 +4,13 @@
 use super::broad::is_long_window;
 use super::plan::{NodeScope, Plan, SemiJoinPlan, Shuffle, Stage};
 use crate::leaf::{ENCODED_TUPLE_BYTES, MAX_COORDINATOR_IDS};
+use crate::operators::read_offered_links::OFFER_LEVEL;
 use crate::operators::select_tuples::NodeTuples;
 use crate::resources::tuple_history::NodeWeight;
 use insitu_model::causes::{Analysis, MAX_SAMPLE_SIZE};
 use insitu_model::request::{Operation, PlanOverrides, Request, SemiJoin};
-use insitu_protocol::NodeIndex;
 use insitu_protocol::statement::{Statement, has_revisions};
+use insitu_protocol::{FeatureLevel, NodeIndex};
 use insitu_query::Micros;
 use insitu_query::filter::{Predicate, Target};
 use insitu_query::names::find_label;
@@ -44,12 +45,18 @@ pub(super) const MAX_SOURCE_TUPLES: u64 = 250_000;
 const MAX_LONG_SOURCE_TUPLES: u64 = 1_000_000;
 /// Fewer tuples cross a network in less time than an extra call for the source's takes.
 const MIN_TUPLES_FOR_SOURCE_CALL: u64 = 40_000;
+/// Owners of IDs are added at this rate. An ID takes about three times the bytes and the CPU time of a tuple.
+const MIN_OWNER_IDS: u64 = 20_000;
 /// The IDs that one owner links at a time.
 const MAX_OWNER_IDS: u64 = 250_000;
 /// Linking one trace from the log takes about as long as linking this many IDs from the index.
 const MIN_IDS_PER_LINK_SOURCE: u64 = 20;
 /// The coordinator holds the links of this many traces, at about 150 bytes each.
 const MAX_LINKED_SOURCE_TUPLES: u64 = 500_000;
+/// The filters of this many IDs take 1.5 MB for each node with pairs, like the offers of a full-size hour.
+const MAX_FILTERED_IDS: u64 = 1_000_000;
+/// With this many more bits than number the IDs, about 2% of an offer's blocks fail their checksums.
+const SPARE_OFFER_BITS: u32 = 11;
 const FILTER_BYTES_PER_ID: f64 = 1.2;
 /// A filter must be this much smaller than a node's other tuples, which pays if at most a fifth of them pass.
 const MIN_SAVING_FACTOR: f64 = 1.25;
@@ -60,6 +67,14 @@ const MIN_NEWEST_WINNERS: u64 = 16;
 const MIN_NEWEST_DIVISOR: u64 = 3;
 /// A smaller part would save few bytes.
 const MAX_NEWEST_DIVISOR: u64 = 32;
+
+/// See [`plan_link_transfer`].
+pub(super) struct LinkTransfer {
+    /// Each owner sends the nodes with pairs a filter of its IDs.
+    pub has_filters: bool,
+    /// Unless it is 0, those nodes first offer this many bits of their children.
+    pub prefix_bits: u8,
+}
 
 /// `now` is when the query has started.
 pub(super) fn plan_query(
@@ -426,7 +441,7 @@ pub(super) fn plan_link_shuffle(
         Some(count @ 2..) => u64::from(count).min(MAX_OWNERS),
         _ if id_count <= MAX_COORDINATOR_IDS => return None,
         _ => (id_count
-            .div_ceil(MIN_OWNER_TUPLES)
+            .div_ceil(MIN_OWNER_IDS)
             .min(node_count.max(1) as u64))
         .min(MAX_PLANNED_OWNERS),
     };
@@ -434,6 +449,28 @@ pub(super) fn plan_link_shuffle(
         owner_count: owner_count as u32,
         pass_count: id_count.div_ceil(owner_count * MAX_OWNER_IDS).max(1) as u32,
     })
+}
+
+/// How the owners of `id_count` IDs get their links. Without filters and offers, they pull all links.
+pub(super) fn plan_link_transfer(
+    overrides: &PlanOverrides,
+    id_count: u64,
+    feature_level: FeatureLevel,
+) -> LinkTransfer {
+    let has_filters = match overrides.semi_join {
+        Some(kind) => kind != SemiJoin::Off,
+        None => id_count <= MAX_FILTERED_IDS,
+    };
+    let prefix_bits = match overrides.prefix_bits {
+        _ if feature_level < OFFER_LEVEL => 0,
+        Some(bits) => bits,
+        None if has_filters => 0,
+        None => (id_count.max(1).ilog2() + SPARE_OFFER_BITS) as u8,
+    };
+    LinkTransfer {
+        has_filters,
+        prefix_bits,
+    }
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@ use insitu_memory::Reservation;
 use insitu_query::ids::Rank;
 use insitu_query::time::Window;
 use parking_lot::Mutex;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// With one link.
@@ -25,8 +25,11 @@ pub(crate) struct LinkState {
     /// Oldest first.
     pub(super) sets: Mutex<Vec<LinkSet>>,
     /// The owners' pulls wait here, and not on a thread each, while the first one packs the links.
-    pub packing: tokio::sync::Mutex<()>,
+    pub(super) packing: tokio::sync::Mutex<()>,
     pub(super) packs: Mutex<Vec<LinkPacks>>,
+    pub(super) filters: Mutex<ArrivedFilters>,
+    /// Wakes the pull that waits for the other `filters`.
+    pub(super) has_new_filter: tokio::sync::Notify,
     /// For the next list of IDs, or set of links without one.
     pub(super) awaited_memory: Mutex<Option<Reservation>>,
 }
@@ -37,8 +40,25 @@ pub(super) struct LinkPacks {
     /// The window and the range that they were read for.
     pub(super) windows: [Window; 2],
     /// By partition.
-    pub(super) encoded: Vec<Bytes>,
-    pub(super) _memory: LinkMemory,
+    pub(super) packs: Vec<Option<LinkPack>>,
+    pub(super) memory: LinkMemory,
+}
+
+/// The links of one partition.
+#[derive(Clone)]
+pub(super) struct LinkPack {
+    /// Of the filter that their children have passed, if any.
+    pub(super) filter_hash: Option<u64>,
+    pub(super) encoded: Bytes,
+}
+
+/// The filters that the owners of the latest call have sent.
+#[derive(Default)]
+pub(super) struct ArrivedFilters {
+    /// The call's number, and the rank of the children.
+    pub(super) call: (u32, Rank),
+    /// By partition. `None` once a read has taken it.
+    pub(super) by_partition: BTreeMap<u32, Option<Bytes>>,
 }
 
 /// The links of one selection's IDs.

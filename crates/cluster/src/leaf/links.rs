@@ -1,17 +1,16 @@
-//! What a node keeps to link its tuples: their IDs, the links that it was sent, and its own links for owners.
+//! What a node keeps to link its tuples: their IDs, and the links that it was sent.
 
 use super::Leaf;
-use super::link_state::{LinkPacks, LinkSet, MAX_COORDINATOR_IDS, ReservedGraph, ReservedIds};
-use bytes::Bytes;
+use super::link_state::{LinkSet, MAX_COORDINATOR_IDS, ReservedGraph, ReservedIds};
 use insitu_join::links::{
-    Link, LinkContext, LinkGraphBuilder, LinkRequest, SortedIds, get_partition, pack_partitions,
+    Link, LinkContext, LinkGraphBuilder, LinkRequest, SortedIds, get_partition,
 };
 use insitu_model::coverage::GapReason;
 use insitu_model::links::IdPresence;
 use insitu_model::request::Operation;
 use insitu_protocol::tag_struct;
 use insitu_query::Micros;
-use insitu_query::ids::{Id, KEY_RANK, Rank};
+use insitu_query::ids::{Id, KEY_RANK};
 use insitu_query::time::Window;
 use std::sync::Arc;
 
@@ -123,7 +122,7 @@ impl Leaf {
                     range,
                     is_large,
                     missing_partitions: (0..partition.count).collect(),
-                    builder: Some((LinkGraphBuilder::with_capacity(link_count), memory)),
+                    builder: Some((LinkGraphBuilder::default(), memory)),
                     graph: None,
                 }
             }
@@ -187,43 +186,5 @@ impl Leaf {
         self.links.packs.lock().clear();
         self.links.awaited_memory.lock().take();
         self.drop_selections(|it| it.graph.is_some() || it.keyless.get().is_some());
-    }
-
-    /// The encoded links of this node's children of `rank` in `partition`. One read serves all partitions.
-    pub fn read_link_pack(
-        &self,
-        rank: Rank,
-        window: Window,
-        range: Window,
-        partition: IdPartition,
-    ) -> Result<Bytes, GapReason> {
-        let mut packs = self.links.packs.lock();
-        packs.retain(|known| {
-            known.windows == [window, range] && known.encoded.len() == partition.count as usize
-        });
-        if let Some(known) = packs.iter().find(|known| known.rank == rank) {
-            return Ok(known.encoded[partition.index as usize].clone());
-        }
-        let context = self.get_link_context(window, range);
-        let mut memory = self.create_link_memory();
-        let reserve_bytes = |byte_count| memory.try_resize(byte_count);
-        let packed = pack_partitions(
-            &*self.get_snapshot(),
-            context,
-            rank,
-            partition.count,
-            reserve_bytes,
-        );
-        let encoded = packed.map_err(|_| GapReason::Budget)?;
-        let encoded = Vec::from_iter(encoded.into_iter().map(Bytes::from));
-        self.check_cancellation()?;
-        let pack = encoded[partition.index as usize].clone();
-        packs.push(LinkPacks {
-            rank,
-            windows: [window, range],
-            encoded,
-            _memory: memory,
-        });
-        Ok(pack)
     }
 }

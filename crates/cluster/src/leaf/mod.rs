@@ -5,7 +5,7 @@
 //! | `operator`, `call`, `reply` | The interface of an operator, and what its node half works with |
 //! | `first_round`, `slicer` | Scan newest first, and keep what is finished |
 //! | `selections`, `encoding`, `trace_lines` | The tuples of a pattern, their batches, and the lines of traces |
-//! | `links`, `link_memory` | What it keeps to link the tuples that lack the key, and the budget for that |
+//! | `links`, `link_packs`, `link_memory` | What it keeps to link the tuples that lack the key, its own links for owners, and the budget for those |
 //! | `regex_memory` | The budget for its compiled regexes |
 //! | `file_lists` | What a resumed query has lost of its first snapshot |
 //! | `deleted_logs` | The content that the node had listed and no longer has |
@@ -29,6 +29,7 @@ mod file_lists;
 mod first_round;
 mod late_lines;
 mod link_memory;
+mod link_packs;
 mod link_state;
 mod links;
 mod operator;
@@ -48,6 +49,7 @@ mod trace_lines;
 
 pub(crate) use call::{NodeCall, Notification};
 pub(crate) use encoding::Presence;
+pub(crate) use link_packs::PackFilter;
 pub(crate) use link_state::{BYTES_PER_ID, MAX_COORDINATOR_IDS, MAX_NODE_IDS};
 pub(crate) use links::IdPartition;
 pub(crate) use operator::{Operator, OutputSize, ReplyMerger, encode_task};

@@ -1,6 +1,7 @@
 //! An owner pulls its partition through a tree of its own.
 //!
 //! The tree's relays are the owner's layer, so different owners load different relays. That is the two-hop shuffle.
+//! A few senders with many bytes each are called directly.
 
 use super::{NodeCall, Operator, Reply, ReplyMerger, encode_task};
 use crate::fanout::{Merger, Tree};
@@ -15,6 +16,10 @@ use tokio::time::{Instant, sleep_until};
 
 /// Like any query's small buffers, these need no reservation.
 const MIN_PLANNED_BYTES: u64 = 256 << 10;
+/// An owner calls up to this many senders itself, if it plans [`MIN_DIRECT_BYTES`] for each.
+const MAX_DIRECT_SENDERS: u64 = 64;
+/// A relay takes longer to forward this much than a new connection takes.
+const MIN_DIRECT_BYTES: u64 = 128 << 10;
 /// If more than one sender in this many is slow, a join without them shows too little.
 const SENDERS_PER_SKIPPED_SENDER: usize = 4;
 
@@ -85,7 +90,12 @@ impl NodeCall {
     ) -> (Reply<O::Output>, OwnerOutput<T>) {
         const { assert!(O::IS_PULLED) };
         let session = &self.session;
-        let is_direct = session.get_request().options.plan.direct_shuffle;
+        let sender_count = senders.targets.len() as u64;
+        let prefers_direct = sender_count <= MAX_DIRECT_SENDERS
+            && planned_bytes >= sender_count * MIN_DIRECT_BYTES
+            && session.get_topology().get_region_count() == 1;
+        let forced = session.get_request().options.plan.direct_shuffle;
+        let is_direct = forced.or(prefers_direct.then_some(true));
         let tree = Tree::new_root(session.clone(), is_direct);
         // One trace is in one partition, which can therefore be much larger than planned.
         tree.limit_frame_bytes(planned_bytes.max(MIN_PLANNED_BYTES));

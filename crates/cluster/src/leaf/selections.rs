@@ -3,7 +3,7 @@
 use super::link_state::ReservedIds;
 use super::selection::{Selection, SelectionKey, SemiJoinFilter};
 use super::{Leaf, narrow_window};
-use insitu_join::{IdFilter, measure_groups};
+use insitu_join::{IdFilter, get_existence_steps, measure_groups, remove_redundant_tuples};
 use insitu_memory::Purpose;
 use insitu_model::coverage::GapReason;
 use insitu_model::facts::FactSpec;
@@ -26,6 +26,8 @@ pub(crate) const ENCODED_TUPLE_BYTES: u64 = 11;
 const MAX_HELD_TUPLES: u64 = 1 << 17;
 /// The same for a selection that took a read of the log, which the join would repeat.
 const MAX_COSTLY_TUPLES: u64 = 1 << 19;
+/// The same for a selection with the links of many IDs, which the join would look up again.
+const MAX_LINKED_TUPLES: u64 = 1_500_000;
 /// A selection whose group values take more is not held.
 const MAX_HELD_GROUP_BYTES: usize = 8 << 20;
 /// The size of a selection's group values is estimated from about this many tuples.
@@ -276,15 +278,28 @@ impl Leaf {
             counts: vec![0; selection.scans.len()],
             runs: Some(Vec::new()),
         };
+        let is_linked = selection.graph.is_some() && self.get_facts(selection.key).is_empty();
+        // A proxy logs several lines for each ID, of which the join may need only the last.
+        let pattern = self.statement.get_pattern().filter(|_| is_linked);
+        let existence_steps = pattern.map_or(0, |pattern| get_existence_steps(&pattern.root));
+        let budget = self.resources.get_budget(Purpose::Retained);
+        let reservation =
+            (existence_steps != 0 && selection.has_large_graph() && selection.keeps_all())
+                .then(|| budget.try_reserve(MAX_LINKED_TUPLES * size_of::<Tuple>() as u64));
+        let max_count = match reservation {
+            Some(Some(_)) => MAX_LINKED_TUPLES,
+            _ => MAX_HELD_TUPLES,
+        };
         let totals = Mutex::new((steps, 0, 0));
         self.visit_runs(selection, StepMask::MAX, &|_| true, facts, &|run| {
+            let needed = remove_redundant_tuples(Cow::Borrowed(run), existence_steps);
             let (StepCounts { counts, runs }, tuple_count, group_bytes) = &mut *totals.lock();
             run.add_step_counts(counts);
-            *tuple_count += run.tuples.len() as u64;
+            *tuple_count += needed.tuples.len() as u64;
             *group_bytes += measure_groups(run);
-            runs.take_if(|_| *tuple_count > MAX_HELD_TUPLES || *group_bytes > MAX_HELD_GROUP_BYTES);
+            runs.take_if(|_| *tuple_count > max_count || *group_bytes > MAX_HELD_GROUP_BYTES);
             if let Some(runs) = runs {
-                runs.push(run.clone());
+                runs.push(needed.into_owned());
             }
         });
         let (steps, tuple_count, _) = totals.into_inner();
@@ -306,7 +321,8 @@ impl Leaf {
         let SelectionKey {
             link_set, sample, ..
         } = selection.key;
-        find_source(link_set, sample).or_else(|| find_source(None, None))
+        (find_source(link_set, sample).or_else(|| find_source(link_set, None)))
+            .or_else(|| find_source(None, None))
     }
 
     /// The only way by which runs pass from the snapshot to a filter or an encoder. Held runs have all their facts,

@@ -1,6 +1,7 @@
 //! Finds the links of given IDs. They travel in the frames of the reply.
 
 use crate::leaf::{Leaf, NodeCall, Operator, OutputSize, Reply};
+use insitu_join::DecodeError;
 use insitu_join::links::{
     Link, LinkGraph, LinkReply, LinkRequest, answer_request, decode_links, encode_links,
 };
@@ -107,13 +108,23 @@ impl<const IS_FOR_FETCH: bool> Operator for FindLinks<IS_FOR_FETCH> {
 
 /// Adds the links in `frames` that pass `is_needed` to `output`.
 pub(crate) fn decode_link_frames(
-    mut output: LinkReply,
+    output: LinkReply,
     frames: &[Frame],
     is_needed: impl Fn(&Link) -> bool,
 ) -> Result<LinkReply, GapReason> {
+    let parts = frames.iter().map(|frame| decode_links(&frame.bytes, &[]));
+    collect_links(output, parts, is_needed)
+}
+
+/// Like [`decode_link_frames`], for the links in `parts`.
+pub(crate) fn collect_links(
+    mut output: LinkReply,
+    parts: impl Iterator<Item = Result<Vec<Link>, DecodeError>>,
+    is_needed: impl Fn(&Link) -> bool,
+) -> Result<LinkReply, GapReason> {
     let mut max_unmerged_count = MAX_DECODED_LINKS;
-    for frame in frames {
-        let mut links = decode_links(&frame.bytes, &[]).map_err(|_| GapReason::Version)?;
+    for links in parts {
+        let mut links = links.map_err(|_| GapReason::Version)?;
         links.retain(&is_needed);
         let markers = links.extract_if(.., |link| link.is_constant());
         output.constants.extend(markers.map(|link| link.child));

@@ -2,22 +2,26 @@
 //! the links of its own.
 
 use super::add_links::AddLinks;
-use super::find_links::{FindLinks, decode_link_frames};
+use super::find_links::{FindLinks, collect_links, decode_link_frames};
 use super::list_keyless_ids::{KeylessIds, ListKeylessIds};
 use super::read_link_partition::ReadLinkPartition;
+use super::read_offered_links::ReadOfferedLinks;
 use crate::leaf::{
-    IdPartition, NodeCall, Operator, OutputSize, OwnerOutput, Reply, SelectionKey, Senders,
+    IdPartition, NodeCall, Operator, OutputSize, OwnerOutput, PackFilter, Reply, SelectionKey,
+    Senders,
 };
 use bytes::Bytes;
+use insitu_join::IdFilter;
 use insitu_join::links::{
-    Link, LinkGraph, LinkReply, LinkRequest, ParentSearch, decode_ids, encode_links,
+    Link, LinkGraph, LinkReply, LinkRequest, OfferedLinks, ParentSearch, decode_ids, encode_links,
 };
+use insitu_join::presence::prefixes::PrefixBits;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::links::IdPresence;
 use insitu_model::request::Operation;
 use insitu_protocol::runtime::{JobKind, Runtime, run_blocking};
 use insitu_protocol::{Block, NodeIndex, Target, encode, tag_struct};
-use insitu_query::ids::Id;
+use insitu_query::ids::{Id, Rank};
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
 use std::collections::BTreeMap;
@@ -38,6 +42,10 @@ pub(crate) struct LinkPartition {
     pub id_senders: Senders,
     /// The nodes that have pairs.
     pub link_senders: Vec<(Target, IdPresence)>,
+    /// Unless it is 0, the owner sends those nodes a filter of its IDs, and this many owners do that at once.
+    pub filter_count: u32,
+    /// Unless it is 0, those nodes first offer this many bits of their children.
+    pub prefix_bits: u8,
 }
 tag_struct!(LinkPartition {
     1: partition,
@@ -47,6 +55,8 @@ tag_struct!(LinkPartition {
     5: expected_id_count,
     6: id_senders,
     7: link_senders,
+    8: filter_count,
+    9: prefix_bits,
 });
 
 /// The IDs that each node has listed, in ascending order.
@@ -167,8 +177,8 @@ impl Owner<'_> {
         self.pull(add_links, targets).await.map(drop)
     }
 
-    /// Sending the children to every node would take more bytes than pulling all links of the partition. The
-    /// parents that an earlier round has found are in any partition, so they are sent.
+    /// One read of a node's pairs serves the listed IDs of all owners. The parents that an earlier round has found are
+    /// in any partition, so each owner asks for its own.
     async fn find_links(&mut self, request: LinkRequest) -> Result<LinkReply, GapReason> {
         let LinkPartition {
             partition, window, ..
@@ -176,39 +186,113 @@ impl Owner<'_> {
         let senders =
             (self.operator.link_senders.iter()).filter(|sender| request.is_for_node(sender.1));
         let targets = senders.map(|sender| sender.0.clone()).collect();
-        let (output, frames) = match &request {
+        let reply = match &request {
             &LinkRequest::Parents { rank, ref children }
                 if children
                     .iter()
                     .all(|&fingerprint| partition.contains(Id { rank, fingerprint })) =>
             {
-                let operator = ReadLinkPartition {
-                    rank,
-                    partition,
-                    window,
-                };
-                (
-                    LinkReply::default(),
-                    self.pull(operator, targets).await?.frames,
-                )
+                self.pull_packs(rank, children, targets).await?
             }
             _ => {
-                let request = request.clone().compress();
+                let is_requested = |link: &Link| request.has_child(link.child);
                 let operator = FindLinks::<false> {
-                    request,
+                    request: request.clone().compress(),
                     window,
                     link_set: None,
                     has_fallback: false,
                     max_bytes: None,
                 };
                 let reply = self.pull(operator, targets).await?;
-                (reply.output, reply.frames)
+                decode_link_frames(reply.output, &reply.frames, is_requested)?
             }
         };
-        let is_requested = |link: &Link| request.has_child(link.child);
-        let reply = decode_link_frames(output, &frames, is_requested)?;
         self.output.has_constant |= (reply.constants.iter()).any(|&id| request.has_child(id));
         Ok(reply)
+    }
+
+    /// The links of `children`, which have `rank` and are in the partition.
+    async fn pull_packs(
+        &mut self,
+        rank: Rank,
+        children: &[u64],
+        mut targets: Vec<Target>,
+    ) -> Result<LinkReply, GapReason> {
+        let requested = foldhash::HashSet::from_iter(children.iter().copied());
+        let is_requested = |link: &Link| requested.contains(&link.child.fingerprint);
+        let LinkPartition {
+            partition,
+            window,
+            filter_count,
+            prefix_bits,
+            ..
+        } = *self.operator;
+        let pack = ReadLinkPartition {
+            rank,
+            partition,
+            window,
+            filter: (filter_count > 0).then(|| PackFilter {
+                children: IdFilter::encode_bloom(children).into(),
+                filter_count,
+            }),
+        };
+        let Some(bits) = PrefixBits::new(prefix_bits) else {
+            let frames = self.pull(pack, targets).await?.frames;
+            return decode_link_frames(LinkReply::default(), &frames, is_requested);
+        };
+        // The first node with a link sends it, so each owner starts at another.
+        let first_index = partition.index as usize * targets.len() / partition.count as usize;
+        targets.rotate_left(first_index);
+        let operator = ReadOfferedLinks { pack, prefix_bits };
+        let mut offered = OfferedLinks::new(children, (bits, window));
+        let no_selections = targets.iter().map(|_| Some(Vec::new())).collect();
+        for (_, offer) in self
+            .pull_offered(&operator, &targets, no_selections)
+            .await?
+        {
+            offered.add_offer(&offer).map_err(|_| GapReason::Version)?;
+        }
+        let mut reply = LinkReply::default();
+        // The second round has no checksums, and so is the last.
+        loop {
+            let numbers = 0..targets.len();
+            let selections = Vec::from_iter(numbers.map(|it| offered.encode_selection(it)));
+            if selections.iter().all(Option::is_none) {
+                return Ok(reply);
+            }
+            let replies = self.pull_offered(&operator, &targets, selections).await?;
+            let parts =
+                (replies.iter()).map(|(number, bytes)| offered.decode_reply(*number, bytes));
+            reply = collect_links(reply, parts, is_requested)?;
+            offered.select_failed_blocks();
+        }
+    }
+
+    /// The index and the reply of each of `targets` that has one of `selections`, in their order.
+    async fn pull_offered(
+        &mut self,
+        operator: &ReadOfferedLinks,
+        targets: &[Target],
+        selections: Vec<Option<Vec<u8>>>,
+    ) -> Result<Vec<(usize, Bytes)>, GapReason> {
+        let (mut indexes, mut selected) = (Vec::new(), Vec::new());
+        for (index, (target, selection)) in targets.iter().zip(selections).enumerate() {
+            if let Some(selection) = selection {
+                indexes.push(index);
+                selected.push(Target {
+                    argument: encode(&Bytes::from(selection)),
+                    ..target.clone()
+                });
+            }
+        }
+        let frames = self.pull(operator.clone(), selected).await?.frames;
+        let mut replies =
+            BTreeMap::from_iter(frames.into_iter().map(|it| (it.header.node, it.bytes)));
+        let take_reply = |index: usize| {
+            let reply = replies.remove(&targets[index].node);
+            Ok((index, reply.ok_or(GapReason::Failed)?))
+        };
+        indexes.into_iter().map(take_reply).collect()
     }
 
     /// Fails if one of `targets` is lost.

@@ -23,6 +23,7 @@ pub(crate) mod measure_traces;
 pub(crate) mod probe;
 pub(crate) mod read_lines;
 pub(crate) mod read_link_partition;
+pub(crate) mod read_offered_links;
 pub(crate) mod read_outlines;
 pub(crate) mod read_partition;
 pub(crate) mod read_spans;
@@ -94,6 +95,7 @@ register_operators!(
     probe::Probe,
     read_lines::ReadLines,
     read_link_partition::ReadLinkPartition,
+    read_offered_links::ReadOfferedLinks,
     read_outlines::ReadOutlines,
     read_partition::ReadPartition,
     read_spans::ReadSpans<false>,

@@ -1,6 +1,7 @@
-//! Sends an owner all of a node's links whose children are in its partition, in the frames of the reply.
+//! Sends an owner a node's links whose children are in its partition, in the frames of the reply.
 
-use crate::leaf::{IdPartition, Leaf, NodeCall, Operator, OutputSize, Reply};
+use crate::leaf::{IdPartition, Leaf, NodeCall, Operator, OutputSize, PackFilter, Reply};
+use bytes::Bytes;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_protocol::{Block, Frame, FrameKind, tag_struct};
@@ -8,19 +9,48 @@ use insitu_query::ids::Rank;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct ReadLinkPartition {
     /// Of the children.
     pub rank: Rank,
     pub partition: IdPartition,
     /// Contains the events to link.
     pub window: Window,
+    /// The links of other children may be left out. An agent of 0.4.0 sends them.
+    pub filter: Option<PackFilter>,
 }
 tag_struct!(ReadLinkPartition {
     1: rank,
     2: partition,
-    3: window
+    3: window,
+    4: filter
 });
+
+impl ReadLinkPartition {
+    /// The reply has one frame, which `convert` makes of the encoded links.
+    pub(super) async fn send_pack(
+        self,
+        call: NodeCall,
+        convert: impl FnOnce(Bytes) -> Result<Bytes, GapReason> + Send + 'static,
+    ) -> Result<Block, GapReason> {
+        let read_pack = |operator: &Self, leaf: &Leaf, range| {
+            let fields = &leaf.statement.fields.ids;
+            if !fields.list_ranks().contains(&operator.rank) {
+                return Err(GapReason::Version);
+            }
+            let (windows, filter) = ([operator.window, range], operator.filter.as_ref());
+            let pack = leaf.read_link_pack(operator.rank, windows, operator.partition, filter)?;
+            Ok(Reply {
+                output: (),
+                frames: vec![Frame::new(leaf.node, FrameKind::Binary, convert(pack)?)],
+            })
+        };
+        let filter = self.filter.as_ref();
+        let _guard = call.lock_packs(self.rank, self.partition, filter).await;
+        let _permit = call.reserve_link_scan().await?;
+        call.read_store(self, read_pack).await
+    }
+}
 
 impl Operator for ReadLinkPartition {
     const TAG: u32 = 35;
@@ -35,26 +65,7 @@ impl Operator for ReadLinkPartition {
     }
 
     async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
-        let read_pack = |operator: &Self, leaf: &Leaf, range| {
-            if !leaf
-                .statement
-                .fields
-                .ids
-                .list_ranks()
-                .contains(&operator.rank)
-            {
-                return Err(GapReason::Version);
-            }
-            let bytes =
-                leaf.read_link_pack(operator.rank, operator.window, range, operator.partition)?;
-            Ok(Reply {
-                output: (),
-                frames: vec![Frame::new(leaf.node, FrameKind::Binary, bytes)],
-            })
-        };
-        let _guard = call.session.leaf.links.packing.lock().await;
-        let _permit = call.reserve_link_scan().await?;
-        call.read_store(self, read_pack).await
+        self.send_pack(call, Ok).await
     }
 
     fn merge(&self, _: &mut Reply<()>, (): (), _: &[Node]) {}

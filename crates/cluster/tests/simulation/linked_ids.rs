@@ -8,8 +8,9 @@ use crate::store::{Event, format_trace_id};
 use futures::future::{join, join_all};
 use insitu_cluster::Limits;
 use insitu_model::record::Status;
-use insitu_model::request::{Operation, Request};
+use insitu_model::request::{Operation, Request, SemiJoin};
 use insitu_protocol::runtime::run_with;
+use insitu_query::time::HOUR;
 use rand::rngs::StdRng;
 use rand::seq::index;
 use rand::{RngExt, SeedableRng};
@@ -71,6 +72,21 @@ fn draw_linked_request(rng: &mut StdRng) -> Request {
 }
 
 async fn run_seed(seed: u64) {
+    run_requests(seed, draw_linked_request).await;
+}
+
+/// Owners get the links with each combination of filters and offers. Short prefixes collide.
+fn draw_request_for_owners(rng: &mut StdRng) -> Request {
+    let mut request = draw_linked_request(rng);
+    let plan = &mut request.options.plan;
+    plan.owner_count = Some(choose(rng, &[2, 3, 7]));
+    plan.semi_join = choose(rng, &[None, Some(SemiJoin::Off)]);
+    plan.prefix_bits = choose(rng, &[None, Some(0), Some(4), Some(7), Some(33)]);
+    request.options.margin = choose(rng, &[request.options.margin, 2 * HOUR]);
+    request
+}
+
+async fn run_requests(seed: u64, draw_linked_request: fn(&mut StdRng) -> Request) {
     let rng = &mut StdRng::seed_from_u64(seed);
     let node_count = choose(rng, &[4, 6, 9, 14]);
     let fleet = &start_fleet(rng, node_count).await;
@@ -121,6 +137,11 @@ async fn run_seed(seed: u64) {
 #[test]
 fn linked_answers_are_right_for_their_coverage() {
     run_seeds(|seed| simulate(run_seed(seed)));
+}
+
+#[test]
+fn links_from_filters_and_offers_are_right_for_their_coverage() {
+    run_seeds(|seed| simulate(run_requests(seed, draw_request_for_owners)));
 }
 
 /// In these seeds, all events with the 128-bit ID of a lookup are on a lost node, and other nodes have its low half.

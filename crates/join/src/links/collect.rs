@@ -25,6 +25,23 @@ const MIN_COMPACTED_LENGTH: usize = 1 << 12;
 /// With the pairs between two compactions, this many links take 30 MB.
 const MAX_COLLECTED_LINKS: usize = 1 << 18;
 
+/// The link of `pair`, unless its child is a constant. Its times are empty if the pair precedes the frontier.
+#[inline]
+pub(super) fn build_link(context: LinkContext<'_>, pair: Pair) -> Link {
+    let times = if pair.time < context.frontier {
+        NO_TIMES
+    } else if (context.fields).is_low_half(pair.child.rank, pair.parent.rank) {
+        Window::ALL
+    } else {
+        Window::at(pair.time).widen(context.margin, context.margin)
+    };
+    Link {
+        child: pair.child,
+        parent: pair.parent,
+        times,
+    }
+}
+
 /// The result of a [`LinkCollector`].
 pub(super) struct CollectedLinks {
     /// Ordered by child.
@@ -70,32 +87,13 @@ impl<'a> LinkCollector<'a> {
     }
 
     pub fn add_pairs(&mut self, pairs: impl Iterator<Item = Pair>) {
-        for Pair {
-            child,
-            parent,
-            time,
-        } in pairs
-        {
-            let hour = time.div_euclid(HOUR);
+        for pair in pairs {
+            let (child, hour) = (pair.child, pair.time.div_euclid(HOUR));
             if child >= self.first_child
                 && self.next_child.is_none_or(|next| child < next)
                 && !self.constants.contains(&(child, hour))
             {
-                let times = if time < self.context.frontier {
-                    NO_TIMES
-                } else if self.context.fields.is_low_half(child.rank, parent.rank) {
-                    Window::ALL
-                } else {
-                    Window::at(time).widen(self.context.margin, self.context.margin)
-                };
-                self.links.push((
-                    hour,
-                    Link {
-                        child,
-                        parent,
-                        times,
-                    },
-                ));
+                self.links.push((hour, build_link(self.context, pair)));
             }
         }
         if self.links.len() >= MIN_COMPACTED_LENGTH.max(self.compacted_length * 3 / 2) {

@@ -6,7 +6,7 @@ use foldhash::HashSet;
 use insitu_model::links::TupleOrigin;
 use insitu_model::store::{Tuple, TupleRun};
 use insitu_query::Micros;
-use insitu_query::ids::{Id, IdFields, KEY_RANK, Rank};
+use insitu_query::ids::{Id, IdFields, KEY_RANK, Rank, RankMask};
 use insitu_query::time::Window;
 use std::ops::ControlFlow;
 
@@ -15,7 +15,11 @@ const POSITION_SHIFT: u32 = 8;
 /// A resolved run ends after the event that takes it to this many tuples.
 const MAX_RESOLVED_TUPLES: usize = 1 << 16;
 /// The links that a lookup searches on average.
-const LINKS_PER_BUCKET: usize = 8;
+const LINKS_PER_BUCKET: usize = 4;
+/// A larger bucket has a child with many parents, and gets a binary search.
+const MAX_SCANNED_LINKS: usize = 16;
+/// The links of this many tuples are loaded into the CPU's cache together.
+const PREFETCHED_TUPLES: usize = 64;
 
 /// A set of links.
 #[derive(Clone, Debug, Default)]
@@ -29,7 +33,12 @@ pub struct LinkGraph {
 }
 
 /// Collects the links of a graph in several parts, and sorts them once.
-pub struct LinkGraphBuilder(LinkGraph);
+#[derive(Default)]
+pub struct LinkGraphBuilder {
+    /// Has the times of `parts`, and no link.
+    graph: LinkGraph,
+    parts: Vec<Vec<StoredLink>>,
+}
 
 #[derive(Clone, Copy, Debug)]
 struct StoredLink {
@@ -47,28 +56,32 @@ impl StoredLink {
 }
 
 impl LinkGraphBuilder {
-    /// With room for `link_count` links.
-    pub fn with_capacity(link_count: usize) -> LinkGraphBuilder {
-        LinkGraphBuilder(LinkGraph {
-            links: Vec::with_capacity(link_count),
-            ..LinkGraph::default()
-        })
-    }
-
     /// Adds `links`, which may be in any order and may repeat.
     pub fn add_links(&mut self, links: impl IntoIterator<Item = Link>) {
-        self.0.append_links(links);
+        self.graph.append_links(links);
+        let mut part = std::mem::take(&mut self.graph.links);
+        part.shrink_to_fit();
+        // The stable sort merges the ascending sections of a message.
+        part.sort_by_key(StoredLink::get_sort_key);
+        self.parts.push(part);
     }
 
     /// The memory that the links so far take.
     pub fn get_size_bytes(&self) -> usize {
-        self.0.get_size_bytes()
+        let part_bytes: usize = self.parts.iter().map(|part| size_of_val(&part[..])).sum();
+        self.graph.get_size_bytes() + part_bytes
     }
 
     /// The graph of all added links.
     pub fn finish(mut self) -> LinkGraph {
-        self.0.sort_links();
-        self.0
+        // Parts that are hash partitions are then in order, which the sort detects.
+        (self.parts).sort_by_key(|part| part.first().map(|link| link.child));
+        (self.graph.links).reserve_exact(self.parts.iter().map(Vec::len).sum());
+        for part in self.parts {
+            self.graph.links.extend(part);
+        }
+        self.graph.sort_links();
+        self.graph
     }
 }
 
@@ -146,19 +159,58 @@ impl LinkGraph {
     }
 
     /// The links of `child`.
+    #[inline]
     pub fn find_links(&self, child: Id) -> impl Iterator<Item = Link> {
-        let bucket_count = self.bucket_starts.len().saturating_sub(1);
-        let bucket = scale_hash(child.fingerprint, bucket_count);
-        let links = match self.bucket_starts.get(bucket..bucket + 2) {
-            Some(&[start, end]) => &self.links[start as usize..end as usize],
-            _ => &[],
-        };
+        let links = self.get_bucket(child.fingerprint);
         let key = (child.fingerprint, child.rank);
         let rest = &links[links.partition_point(|link| (link.child, link.child_rank) < key)..];
         let own = (rest.iter()).take_while(move |link| (link.child, link.child_rank) == key);
         own.map(|link| self.expand_link(link))
     }
 
+    #[inline]
+    fn get_bucket(&self, child: u64) -> &[StoredLink] {
+        let bucket = scale_hash(child, self.bucket_starts.len().saturating_sub(1));
+        match self.bucket_starts.get(bucket..bucket + 2) {
+            Some(&[start, end]) => &self.links[start as usize..end as usize],
+            _ => &[],
+        }
+    }
+
+    /// Loads the links of `tuples` into the CPU's cache. These loads overlap, whereas a lookup waits for its own.
+    fn prefetch_links(&self, tuples: &[Tuple]) {
+        let read_bucket = |tuple: &Tuple| match self.get_bucket(tuple.fingerprint) {
+            [] => 0,
+            links => links[0].child ^ links[links.len() / 2].child ^ links[links.len() - 1].child,
+        };
+        std::hint::black_box(tuples.iter().map(read_bucket).fold(0, u64::wrapping_add));
+    }
+
+    /// The only trace of an event at `time` whose only primary ID is `id`. `None` unless `id` is a key, has one link to
+    /// a key, or is one of `root_ranks` without a link.
+    #[inline(always)]
+    fn find_only_trace(&self, id: Id, time: Micros, root_ranks: RankMask) -> Option<Id> {
+        if id.rank == KEY_RANK {
+            return Some(id);
+        }
+        // No branch depends on the position in the bucket.
+        let (links, mut match_count, mut index) = (self.get_bucket(id.fingerprint), 0, 0);
+        for link in links.iter().take(MAX_SCANNED_LINKS) {
+            match_count += usize::from(link.child == id.fingerprint);
+            index += usize::from(link.child < id.fingerprint);
+        }
+        match match_count {
+            _ if links.len() > MAX_SCANNED_LINKS => None,
+            0 => (root_ranks >> id.rank & 1 == 1).then_some(id),
+            1 => Some(self.expand_link(&links[index]))
+                .filter(|link| link.child == id && link.parent.rank == KEY_RANK)
+                .filter(|link| link.times.contains(time))
+                .map(|link| link.parent),
+            _ => None,
+        }
+    }
+
+    #[inline]
     fn expand_link(&self, link: &StoredLink) -> Link {
         Link {
             child: Id {
@@ -238,40 +290,63 @@ impl LinkGraph {
         mut emit: impl FnMut(&TupleRun) -> ControlFlow<()>,
     ) -> ControlFlow<()> {
         let get_position = |index: usize| (run.position + index as u64) << POSITION_SHIFT;
-        let mut resolved = TupleRun {
-            stream: run.stream,
-            position: get_position(0),
-            tuples: Vec::with_capacity(run.tuples.len()).into(),
-            groups: Vec::with_capacity(run.groups.len()),
-        };
-        let mut ids = Vec::new();
-        let mut index = 0;
-        for tuples in run.tuples.chunk_by(|_, next| next.origin.is_same_event) {
-            if resolved.tuples.len() >= MAX_RESOLVED_TUPLES {
-                emit_before(&resolved, get_position(index), &mut emit)?;
-                resolved.position = get_position(index);
-                resolved.tuples.to_mut().clear();
-                resolved.groups.clear();
+        let root_ranks = (fields.list_ranks().filter(|&rank| fields.is_root(rank)))
+            .fold(0, |ranks: RankMask, rank| ranks | 1 << rank);
+        let (all_tuples, mut ids) = (&*run.tuples, Vec::new());
+        let (mut index, mut prefetched_end) = (0, 0);
+        loop {
+            let position = get_position(index);
+            let mut tuples = Vec::with_capacity(MAX_RESOLVED_TUPLES.min(all_tuples.len() - index));
+            let mut groups = Vec::with_capacity(run.groups.len().saturating_sub(index));
+            for event in all_tuples[index..].chunk_by(|_, next| next.origin.is_same_event) {
+                if tuples.len() >= MAX_RESOLVED_TUPLES {
+                    break;
+                }
+                let first = event[0];
+                if index >= prefetched_end && first.origin.rank != KEY_RANK {
+                    prefetched_end = all_tuples.len().min(index + PREFETCHED_TUPLES);
+                    self.prefetch_links(&all_tuples[index..prefetched_end]);
+                }
+                let mut add_tuple = |id: Id, is_same_event| {
+                    let rank = id.rank;
+                    tuples.push(Tuple {
+                        fingerprint: id.fingerprint,
+                        origin: TupleOrigin {
+                            rank,
+                            is_same_event,
+                        },
+                        ..first
+                    });
+                    if let Some(group) = run.groups.get(index) {
+                        groups.push(group.clone());
+                    }
+                };
+                if event.len() == 1
+                    && let Some(trace) =
+                        self.find_only_trace(first.get_id(), first.time, root_ranks)
+                {
+                    add_tuple(trace, false);
+                } else {
+                    ids.clear();
+                    ids.extend(event.iter().map(Tuple::get_id));
+                    if ids.iter().any(|id| id.rank != KEY_RANK) {
+                        self.resolve_ids(fields, first.time, &mut ids);
+                    }
+                    (ids.iter().enumerate()).for_each(|(number, &id)| add_tuple(id, number > 0));
+                }
+                index += event.len();
             }
-            ids.clear();
-            ids.extend(tuples.iter().map(Tuple::get_id));
-            if ids.iter().any(|id| id.rank != KEY_RANK) {
-                self.resolve_ids(fields, tuples[0].time, &mut ids);
+            let resolved = TupleRun {
+                stream: run.stream,
+                position,
+                tuples: tuples.into(),
+                groups,
+            };
+            emit_before(&resolved, get_position(index), &mut emit)?;
+            if index == all_tuples.len() {
+                return ControlFlow::Continue(());
             }
-            for (trace_index, id) in ids.iter().enumerate() {
-                resolved.tuples.to_mut().push(Tuple {
-                    fingerprint: id.fingerprint,
-                    origin: TupleOrigin {
-                        rank: id.rank,
-                        is_same_event: trace_index > 0,
-                    },
-                    ..tuples[0]
-                });
-                resolved.groups.extend(run.groups.get(index).cloned());
-            }
-            index += tuples.len();
         }
-        emit_before(&resolved, get_position(index), &mut emit)
     }
 }
 

@@ -1,6 +1,7 @@
 //! Collects the IDs of the tuples that lack the key.
 
 use super::get_partition;
+use crate::batch_writer::RECENT_TRACE_SLOTS;
 use insitu_model::store::TupleRun;
 use insitu_query::ids::{Id, KEY_RANK, Rank};
 use insitu_query::time::Window;
@@ -71,6 +72,8 @@ impl KeylessCollector {
 
     /// Adds the tuples of `run` that lack the key.
     pub fn add_run(&mut self, run: &TupleRun) {
+        // By a fingerprint's low bits, its last index. The events of an ID are near each other in a file.
+        let mut recent = [0u32; RECENT_TRACE_SLOTS];
         for tuple in (run.tuples.iter()).filter(|tuple| tuple.origin.rank != KEY_RANK) {
             let instant = Window::at(tuple.time);
             self.extent = Some(self.extent.map_or(instant, |extent| extent.unite(instant)));
@@ -80,13 +83,16 @@ impl KeylessCollector {
                 self.ids.0.resize(rank + 1, Vec::new());
             }
             let fingerprints = &mut self.ids.0[rank];
+            let slot = &mut recent[tuple.fingerprint as usize % RECENT_TRACE_SLOTS];
             if self.compacted_count <= self.max_count
-                && fingerprints.last() != Some(&tuple.fingerprint)
+                && fingerprints.get(*slot as usize) != Some(&tuple.fingerprint)
             {
+                *slot = fingerprints.len() as u32;
                 fingerprints.push(tuple.fingerprint);
             }
         }
-        if self.ids.count_ids() >= MIN_COMPACTED_LENGTH.max(2 * self.compacted_count) {
+        let max_length = (self.max_count.max(self.compacted_count)).saturating_mul(2);
+        if self.ids.count_ids() >= MIN_COMPACTED_LENGTH.max(max_length) {
             self.compact_ids();
         }
     }

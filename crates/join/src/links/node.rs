@@ -1,27 +1,22 @@
 //! One node's answers to the requests for links.
 
 use super::collect::LinkCollector;
-use super::{
-    Link, LinkContext, LinkReply, LinkRequest, encode_links, get_partition, round_to_hours,
-};
+use super::{Link, LinkContext, LinkReply, LinkRequest, round_to_hours};
 use crate::IdFilter;
 use foldhash::HashSet;
 use insitu_model::links::{LinkSnapshot, Pair};
-use insitu_query::Micros;
 use insitu_query::ids::{Id, KEY_RANK, Rank, RankMask};
-use insitu_query::time::{HOUR, Window};
+use insitu_query::time::Window;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 /// The most links in one node's reply, at 48 bytes each.
 const MAX_REPLY_LINKS: usize = 1 << 19;
-const LOWEST_ID: Id = Id {
+pub(super) const LOWEST_ID: Id = Id {
     rank: KEY_RANK,
     fingerprint: 0,
 };
-/// A longer range is not read an hour at a time.
-const MAX_SEPARATE_HOURS: Micros = 10_000;
 
 /// The links of a request exceed their memory limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -30,10 +25,10 @@ pub struct TooManyLinks;
 
 /// The children whose links are needed.
 #[derive(Clone, Copy)]
-enum Children<'a> {
-    All,
+pub(super) enum Children<'a> {
     Listed(&'a [u64]),
-    Filtered(&'a IdFilter),
+    /// By their fingerprints.
+    Filtered(&'a (dyn Fn(u64) -> bool + Sync)),
 }
 
 /// Reads the reply to `request` from `snapshot`.
@@ -50,11 +45,9 @@ pub fn answer_request(
         LinkRequest::Parents { rank, children } => find_parents(*rank, Children::Listed(children)),
         // A malformed filter excludes no child.
         LinkRequest::FilteredParents { rank, children } => {
-            let filter = IdFilter::decode(children);
-            find_parents(
-                *rank,
-                filter.as_ref().map_or(Children::All, Children::Filtered),
-            )
+            let filter = IdFilter::decode(children).ok();
+            let is_needed = |child| filter.as_ref().is_none_or(|it| it.contains(child));
+            find_parents(*rank, Children::Filtered(&is_needed))
         }
         LinkRequest::Children {
             parents,
@@ -63,57 +56,8 @@ pub fn answer_request(
     }
 }
 
-/// All links of `rank`, with their times cut to the context's window, encoded by the partition of their child.
-/// A constant has a link to itself. Fails once `reserve_bytes` refuses their size so far.
-pub fn pack_partitions(
-    snapshot: &dyn LinkSnapshot,
-    context: LinkContext<'_>,
-    rank: Rank,
-    partition_count: u32,
-    mut reserve_bytes: impl FnMut(usize) -> bool,
-) -> Result<Vec<Vec<u8>>, TooManyLinks> {
-    let window = context.get_pair_window();
-    let length = match window.until.saturating_sub(window.since) / HOUR {
-        ..=MAX_SEPARATE_HOURS => HOUR.cast_unsigned(),
-        _ => u64::MAX,
-    };
-    let mut packs = vec![Vec::<u8>::new(); partition_count as usize];
-    let mut since = window.since;
-    while since < window.until {
-        let until = since.saturating_add_unsigned(length).min(window.until);
-        let mut pack_links = |mut links: Vec<Link>| {
-            links.retain_mut(|link| {
-                link.times = link.times.intersect(context.window);
-                link.times.since < link.times.until
-            });
-            let get_index = |link: &Link| get_partition(link.child, partition_count) as usize;
-            for links in links.chunk_by(|left, right| get_index(left) == get_index(right)) {
-                let bytes = encode_links(links.to_vec(), &[]);
-                let pack = &mut packs[get_index(&links[0])];
-                pack.reserve_exact(bytes.len());
-                pack.extend(bytes);
-            }
-            reserve_bytes(packs.iter().map(Vec::len).sum())
-        };
-        let hour = Window { since, until };
-        let constants = visit_links(
-            snapshot,
-            context,
-            (rank, Children::All),
-            hour,
-            &mut pack_links,
-        )?;
-        let build_marker = |child| Link::mark_constant(child, context.window);
-        if !pack_links(constants.into_iter().map(build_marker).collect()) {
-            return Err(TooManyLinks);
-        }
-        since = until;
-    }
-    Ok(packs)
-}
-
 /// A 64-bit ID whose only parents are the 128-bit IDs that end in it is never a constant.
-fn is_short_key(context: LinkContext<'_>, rank: Rank) -> bool {
+pub(super) fn is_short_key(context: LinkContext<'_>, rank: Rank) -> bool {
     context.fields.is_low_half(rank, KEY_RANK)
 }
 
@@ -139,7 +83,7 @@ fn find_links(
 
 /// Passes the links of [`find_links`] to `accept` in parts of a bounded size, each from one read of the pairs. Fails
 /// if that returns false. Returns the constants.
-fn visit_links(
+pub(super) fn visit_links(
     snapshot: &dyn LinkSnapshot,
     context: LinkContext<'_>,
     (rank, children): (Rank, Children<'_>),
@@ -149,12 +93,10 @@ fn visit_links(
     let drops_constants = !is_short_key(context, rank);
     let mut constants = Vec::new();
     let (listed, filter) = match children {
-        Children::All => (None, None),
         Children::Listed(fingerprints) => (Some(fingerprints), None),
         Children::Filtered(filter) => (None, Some(filter)),
     };
-    let is_needed =
-        |pair: &Pair| filter.is_none_or(|filter| filter.contains(pair.child.fingerprint));
+    let is_needed = |pair: &Pair| filter.is_none_or(|filter| filter(pair.child.fingerprint));
     let mut next_child = Some(LOWEST_ID);
     while let Some(first_child) = next_child {
         let collector = Mutex::new(LinkCollector::new(context, drops_constants, first_child));

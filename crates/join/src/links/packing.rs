@@ -10,7 +10,7 @@
 //! Integers in brackets are LEB128. Most links of a broad join hold throughout its window, and so share their times:
 //! their section has 0 offset bytes. Otherwise most have about the median length, which is twice the margin.
 
-use super::Link;
+use super::{Link, find_near};
 use crate::DecodeError;
 use crate::sorted_list::{read_sorted_list, write_sorted_list};
 use insitu_model::varint::{read_varint, write_varint};
@@ -19,6 +19,8 @@ use insitu_query::time::Window;
 
 /// In place of a child's rank: its fingerprint is an index into the IDs that the receiver has listed.
 const LISTED_RANK: Rank = Rank::MAX;
+/// Bounds the memory that saves [`encode_links`] a sort.
+const MAX_MOVED_LINKS: usize = 1 << 13;
 
 /// Encodes `ids`, which ascend.
 pub fn encode_ids(ids: &[Id]) -> Vec<u8> {
@@ -48,8 +50,10 @@ pub fn decode_ids(mut bytes: &[u8]) -> Result<Vec<Id>, DecodeError> {
 
 /// Encodes `links` for a receiver that has `listed_ids`, which ascend and may be empty.
 pub fn encode_links(mut links: Vec<Link>, listed_ids: &[Id]) -> Vec<u8> {
-    for link in &mut links {
-        if let Ok(index) = listed_ids.binary_search(&link.child) {
+    let mut index = 0;
+    for link in links.iter_mut().filter(|_| !listed_ids.is_empty()) {
+        if let Some(found) = find_near(listed_ids, index, &link.child) {
+            index = found;
             link.child = Id {
                 rank: LISTED_RANK,
                 fingerprint: index as u64,
@@ -64,6 +68,10 @@ pub fn encode_links(mut links: Vec<Link>, listed_ids: &[Id]) -> Vec<u8> {
             Some(link.times) != all_times,
         )
     };
+    // The links usually ascend, and few have times of their own. With those at the end, the sort has nothing to do.
+    let has_own_times = |link: &mut Link| Some(link.times) != all_times;
+    let moved = Vec::from_iter(links.extract_if(.., has_own_times).take(MAX_MOVED_LINKS));
+    links.extend(moved);
     links.sort_unstable_by_key(|link| (get_section(link), link.child.fingerprint));
     let get_length = |link: &Link| link.times.until.abs_diff(link.times.since);
     let mut bytes = Vec::new();
@@ -117,7 +125,9 @@ fn read_section(bytes: &mut &[u8], listed_ids: &[Id], links: &mut Vec<Link>) -> 
     let offset_bytes = usize::try_from(read_varint(bytes)?).ok()?;
     let min_since = read_varint(bytes)?.cast_signed();
     let usual_length = read_varint(bytes)?;
-    for fingerprint in read_sorted_list(bytes)? {
+    let children = read_sorted_list(bytes)?;
+    links.reserve(children.len());
+    for fingerprint in children {
         let child = match child_rank {
             LISTED_RANK => *listed_ids.get(usize::try_from(fingerprint).ok()?)?,
             rank => Some(Id { rank, fingerprint }).filter(|_| is_valid_rank(rank))?,

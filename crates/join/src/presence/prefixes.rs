@@ -31,7 +31,7 @@ impl PrefixBits {
             .then_some(PrefixBits(bit_count.into()))
     }
 
-    fn get_suffix_bits(self) -> u32 {
+    pub(crate) fn get_suffix_bits(self) -> u32 {
         u64::BITS - self.0
     }
 
@@ -45,7 +45,7 @@ fn compute_checksum(fingerprints: impl Iterator<Item = u64>) -> u64 {
     hashes.fold(0, u64::wrapping_add)
 }
 
-fn take_checksum(bytes: &mut &[u8]) -> Result<u64, DecodeError> {
+pub(crate) fn take_checksum(bytes: &mut &[u8]) -> Result<u64, DecodeError> {
     let (checksum, rest) = bytes.split_first_chunk().ok_or(MALFORMED)?;
     *bytes = rest;
     Ok(u64::from_le_bytes(*checksum))

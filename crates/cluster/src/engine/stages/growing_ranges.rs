@@ -27,6 +27,12 @@ use tokio::time::Instant;
 /// Shorter ranges are skipped if the remaining time is this many times what a longer one is expected to take.
 const TIME_SAFETY_FACTOR: u32 = 3;
 
+/// The links of even the shortest range take several rounds and a read of whole hours of pairs, and the coordinator does
+/// what up to 64 owners do for a longer one. So this share of a join with links is expected not to grow with its range.
+const FIXED_LINK_SHARE: f64 = 0.875;
+/// The rest of a longer join is a sign of load.
+const MAX_FIXED_LINK_DURATION: Duration = Duration::from_millis(500);
+
 pub(super) type RangeJoin = (Selections, JoinPage);
 
 /// All that a join changes in its pass.
@@ -127,6 +133,22 @@ pub(super) fn measure_share(pattern: &Pattern, counted: &Selections, part: &Sele
     (count.max(1) as f64 / total.max(1) as f64).min(1.0)
 }
 
+/// Extrapolates from the join of `part`, which took `duration` for `share` of the matches.
+pub(super) fn record_whole_duration(
+    pass: &Pass<'_>,
+    part: &Selections,
+    duration: Duration,
+    share: f64,
+) {
+    let reads_spans = pass.session.leaf.statement.outlines.covers_all_matches();
+    let fixed_duration = match part.links.set.is_some() && !reads_spans {
+        true => MAX_FIXED_LINK_DURATION.min(duration.mul_f64(FIXED_LINK_SHARE)),
+        false => Duration::ZERO,
+    };
+    let whole_duration = fixed_duration + (duration - fixed_duration).div_f64(share);
+    pass.context.early_revisions.lock().whole_join_duration = Some(whole_duration);
+}
+
 /// Joins the `counted` tuples of the first round, or as long an end of their window as the limits allow. With
 /// `has_late_fallback`, it returns `None` and leaves `pass` as it was if the deadline leaves no such range.
 pub(super) async fn join_longest_range(
@@ -186,7 +208,7 @@ pub(super) async fn join_longest_range(
             return (!has_late_fallback).then(|| abandon_join(pass, counted));
         }
         let share = measure_share(pattern, counted, &attempt.joined.0);
-        context.early_revisions.lock().whole_join_duration = Some(started.elapsed().div_f64(share));
+        record_whole_duration(pass, &attempt.joined.0, started.elapsed(), share);
         if range.is_none_or(|range| range.since < since) {
             context.early_revisions.lock().has_whole_join |=
                 pass.manifest.is_whole_window_searched() && !pass.manifest.is_mostly_empty();

@@ -425,7 +425,7 @@ async fn join_on_owners(
     let join = build_join(pass, selections, bounds);
     let count = shuffle.pass_count * shuffle.owner_count;
     let expected_bytes = selections.sum_weights() * ENCODED_TUPLE_BYTES / u64::from(count);
-    let placement = pass.place_owners(shuffle.owner_count, Some(expected_bytes));
+    let placement = pass.place_idle_owners(shuffle.owner_count, Some(expected_bytes), &senders);
     let build_operator = |index, senders: &Senders| JoinPartition {
         partition: ReadPartition {
             index,

@@ -10,7 +10,8 @@ use crate::engine::owners::ManifestChanged;
 use crate::engine::pass::Pass;
 use crate::engine::plan::{Decision, Shuffle};
 use crate::engine::planner::{
-    MAX_SOURCE_TUPLES, is_source_rare, plan_link_shuffle, should_link_from_source,
+    MAX_SOURCE_TUPLES, is_source_rare, plan_link_shuffle, plan_link_transfer,
+    should_link_from_source,
 };
 use crate::leaf::{IdPartition, Operator, SelectionKey};
 use crate::operators::add_links::AddLinks;
@@ -553,12 +554,20 @@ async fn run_owners(
     let sources = Vec::from_iter(presences.iter().map(|entry| entry.0));
     let targets = pass.build_targets(sources.iter().map(|&node| (node, ())));
     let count = shuffle.owner_count * shuffle.pass_count;
+    let id_count = lists.iter().map(|list| list.count).sum::<u64>();
+    let (overrides, level) = (
+        &pass.request.options.plan,
+        pass.manifest.get_feature_level(),
+    );
+    let transfer = plan_link_transfer(overrides, id_count, level);
     let mut template = LinkPartition {
+        filter_count: shuffle.owner_count * u32::from(transfer.has_filters),
+        prefix_bits: transfer.prefix_bits,
         partition: IdPartition::ALL,
         key,
         link_set: 0,
         window: get_link_window(pass, lists),
-        expected_id_count: lists.iter().map(|list| list.count).sum::<u64>() / u64::from(count),
+        expected_id_count: id_count / u64::from(count),
         id_senders: pass.build_senders(lists.iter().map(|list| (list.node, key))),
         link_senders: Vec::from_iter(
             targets
@@ -586,7 +595,7 @@ async fn run_owners(
             ..template.clone()
         };
         let operators = (first_index..first_index + shuffle.owner_count).map(build_operator);
-        let placement = pass.place_owners(shuffle.owner_count, None);
+        let placement = pass.place_idle_owners(shuffle.owner_count, None, &all_senders);
         let results = pass
             .gather_from_owners(operators.collect(), &all_senders, &placement)
             .await?;

@@ -1,7 +1,9 @@
 //! The early revisions of a broad pattern, which cover only the end of the window.
 
 use super::estimates::estimate_count;
-use super::growing_ranges::{abandon_join, join_longest_range, measure_share, wait_for_late_join};
+use super::growing_ranges::{
+    abandon_join, join_longest_range, measure_share, record_whole_duration, wait_for_late_join,
+};
 use super::joins::{JoinPage, join_selections};
 use super::selections::{Selections, prepare_join, select_from_nodes};
 use crate::engine::broad::{EarlyRevisions, EarlyStep, RangeSearch};
@@ -101,8 +103,8 @@ async fn search_range(
             continue;
         }
         let (selections, page) = join_range(pass, pattern, selections).await;
-        let duration = (started.elapsed()).div_f64(measure_share(pattern, counted, &selections));
-        pass.context.early_revisions.lock().whole_join_duration = Some(duration);
+        let share = measure_share(pattern, counted, &selections);
+        record_whole_duration(pass, &selections, started.elapsed(), share);
         let match_count: u64 = page.result.match_counts.iter().sum();
         if match_count >= pass.get_remaining_count() || !search.grow_range(tuple_count) {
             return (frontier, (selections, page));
