@@ -48,6 +48,7 @@ fn tags_match_the_golden_schema() {
         ToCaller::describe,
         Ping::describe,
         Pong::describe,
+        insitu_protocol::delivery::DeliveryHeader::describe,
     ];
     roots.iter().for_each(|describe| _ = describe(&mut schema));
     describe_operators(&mut schema);

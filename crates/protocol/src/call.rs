@@ -25,6 +25,8 @@ pub struct Call {
     pub delegation: Option<Delegation>,
     /// Without it, a query is urgent for [`crate::timeouts::URGENT_PERIOD`] from its start.
     pub urgency: Option<Urgency>,
+    /// Only the coordinator sets it, on a fetch. A relay may send the lines to the client that has subscribed with it.
+    pub delivery_key: Option<u64>,
 }
 tag_struct!(Call {
     1: number,
@@ -33,7 +35,8 @@ tag_struct!(Call {
     4: targets,
     5: is_regional,
     6: delegation,
-    20: urgency
+    20: urgency,
+    21: delivery_key
 });
 
 /// Whether a query's work gives way to that of other queries.
@@ -337,6 +340,7 @@ impl Call {
             is_regional: false,
             delegation: self.delegation.clone(),
             urgency: self.urgency,
+            delivery_key: None,
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The bulk of a reply, such as tuples and lines, which relays and the coordinator forward without decoding it.
 
 use crate::compression::{compress, decompress};
+use crate::timelines::merge_columns;
 use crate::wire::MAX_MESSAGE_BYTES;
 use crate::{NodeIndex, Value, WireError, WireReader, WireWriter, tag_enum, tag_struct};
 use bytes::{Bytes, BytesMut};
@@ -9,6 +10,8 @@ use bytes::{Bytes, BytesMut};
 pub const MAX_TEXT_FRAME_BYTES: usize = 256 << 10;
 /// Less text stays inside its message, so that the next hop can compress it together with that of other nodes.
 const MIN_COMPRESSED_TEXT_BYTES: usize = 32 << 10;
+/// The same for text that is already that of several nodes.
+const MIN_COMPRESSED_CONCATENATION_BYTES: usize = 8 << 10;
 /// From this size on, a frame is sent by itself, which saves three copies on each hop.
 const MIN_SEPARATE_FRAME_BYTES: usize = 8 << 10;
 
@@ -49,13 +52,16 @@ pub enum FrameKind {
     PresenceSet,
     /// One of [`insitu_join::presence::prefixes`]'s sets, which must keep its node.
     PrefixSet,
+    /// Names a [`crate::delivery::Delivery`] that the client has.
+    Delivered,
 }
 tag_enum!(FrameKind {
     1: Binary,
     2: Text,
     3: CompressedText { 1: text_bytes },
     4: PresenceSet,
-    5: PrefixSet
+    5: PrefixSet,
+    6: Delivered
 });
 
 impl Frame {
@@ -80,26 +86,41 @@ impl Frame {
         let concatenated = std::iter::from_fn(move || {
             let first = small.next()?;
             if small.peek().is_none() {
-                return Some(first);
+                return Some((first, MIN_COMPRESSED_TEXT_BYTES));
             }
             let mut text = BytesMut::from(first.bytes);
             while let Some(next) = small.next_if(|_| text.len() < MAX_TEXT_FRAME_BYTES) {
                 text.extend_from_slice(&next.bytes);
             }
-            Some(Frame::new(first.header.node, FrameKind::Text, text))
+            let frame = Frame::new(first.header.node, FrameKind::Text, text);
+            Some((frame, MIN_COMPRESSED_CONCATENATION_BYTES))
         });
-        let frames = others.into_iter().chain(concatenated);
-        frames.map(move |frame| if is_loopback { frame } else { frame.compress() })
+        let others = others.into_iter().map(|it| (it, MIN_COMPRESSED_TEXT_BYTES));
+        others.chain(concatenated).map(move |(frame, min_bytes)| {
+            let is_large = frame.header.kind == FrameKind::Text && frame.bytes.len() >= min_bytes;
+            if is_large && !is_loopback {
+                frame.compress()
+            } else {
+                frame
+            }
+        })
     }
 
+    /// Each column gets a zstd frame, and so Huffman tables, of its own. Those frames decompress as one.
     fn compress(self) -> Frame {
-        if self.header.kind != FrameKind::Text || self.bytes.len() < MIN_COMPRESSED_TEXT_BYTES {
-            return self;
-        }
-        let kind = FrameKind::CompressedText {
-            text_bytes: self.bytes.len() as u32,
+        let (text_bytes, bytes) = match merge_columns(&self.bytes) {
+            Some(parts) => (
+                parts.iter().map(Vec::len).sum(),
+                parts.map(|part| compress(&part)).concat(),
+            ),
+            None => (self.bytes.len(), compress(&self.bytes)),
         };
-        Frame::new(self.header.node, kind, compress(&self.bytes))
+        let text_bytes = text_bytes as u32;
+        Frame::new(
+            self.header.node,
+            FrameKind::CompressedText { text_bytes },
+            bytes,
+        )
     }
 
     /// The length without compression.
@@ -126,6 +147,7 @@ impl Frame {
             }
             FrameKind::Text => self.bytes.len() >= MIN_COMPRESSED_TEXT_BYTES,
             FrameKind::CompressedText { .. } => true,
+            FrameKind::Delivered => false,
         }
     }
 

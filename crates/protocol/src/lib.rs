@@ -8,6 +8,7 @@
 //! | `features` | The feature levels of mixed fleets |
 //! | [`statement`] | A parsed request |
 //! | [`timelines`] | The frames that carry a trace's lines |
+//! | [`delivery`] | Their way from a relay directly to the client |
 //! | [`runtime`], [`engine_threads`] | The clock, randomness and threads |
 //! | [`watch`], [`race`], [`timeouts`] | Polling, hedging, and the table of timeouts |
 
@@ -15,6 +16,7 @@ mod call;
 pub mod codec;
 mod compression;
 pub mod coverage;
+pub mod delivery;
 pub mod description;
 pub mod engine_threads;
 mod features;

@@ -1,6 +1,7 @@
 //! The messages between clients and agents. `docs/internals/protocol.md` describes their order.
 
 use crate::coverage::CompactCoverage;
+use crate::delivery::RelayOffer;
 use crate::timelines::TimelinePage;
 use crate::{
     Call, FeatureLevel, FileDigest, FileLength, FileOwner, FileSharing, Frame, FrameHeader, Gossip,
@@ -41,6 +42,10 @@ pub enum Hello {
     Registry(Bytes),
     /// [`ToCallee::Poll`] and [`ToCaller::Heartbeat`] follow in turn, and stand for those of all the sender's calls.
     Lease,
+    /// From a user, to a relay of a [`RelayOffer`]. Each [`crate::delivery::Delivery`] of that query follows.
+    Subscription {
+        key: u64,
+    },
 }
 tag_enum!(Hello {
     1: Query {
@@ -57,6 +62,7 @@ tag_enum!(Hello {
     },
     5: Registry(value),
     20: Lease,
+    21: Subscription { 1: key },
 });
 
 /// What a client has waited for before it turned to this coordinator.
@@ -71,6 +77,8 @@ pub struct ClientHedge {
     pub may_repeat: bool,
     /// The client reads [`ToClient::Summary`].
     pub accepts_compact_coverage: bool,
+    /// The client reads [`ToClient::Relays`].
+    pub accepts_relays: bool,
 }
 tag_struct!(ClientHedge {
     1: silent_coordinators,
@@ -78,6 +86,7 @@ tag_struct!(ClientHedge {
     3: may_decline,
     4: may_repeat,
     5: accepts_compact_coverage,
+    6: accepts_relays,
 });
 
 /// What a user signs.
@@ -98,6 +107,8 @@ pub struct Query {
     pub checks_lines: bool,
     /// The client decodes runs of lines in text frames, which 0.3.0 does not. Only clients decode those frames.
     pub reads_line_runs: bool,
+    /// The same for columns of lines, which 0.4.0 does not decode.
+    pub reads_line_columns: bool,
 }
 tag_struct!(Query {
     1: id,
@@ -109,6 +120,7 @@ tag_struct!(Query {
     7: sharing,
     8: checks_lines,
     40: reads_line_runs,
+    41: reads_line_columns,
 });
 
 /// Continues a result whose first records came from another coordinator.
@@ -251,6 +263,8 @@ pub enum ToClient {
         summary: Box<Summary>,
         nodes: CompactCoverage,
     },
+    /// The nodes that will probably relay the query's lines, and to which the client may subscribe.
+    Relays(RelayOffer),
 }
 tag_enum!(ToClient {
     1: Heartbeat,
@@ -276,6 +290,7 @@ tag_enum!(ToClient {
         1: summary,
         2: nodes
     },
+    22: Relays(value),
 });
 
 /// What a coordinator queues for its client.

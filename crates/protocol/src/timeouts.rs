@@ -88,6 +88,13 @@ pub const DETOUR_EXPIRY: Duration = Duration::from_secs(60);
 /// A relay holds a reply this long for those of its other nodes. The time grows with the call's age.
 pub const MIN_HOLD_DURATION: Duration = from_millis(10);
 pub const MAX_HOLD_DURATION: Duration = from_millis(100);
+/// How long a relay waits for the client to acknowledge its lines, before it sends them to the coordinator.
+pub const DELIVERY_TIMEOUT: Duration = from_millis(100);
+/// A client takes lines from relays only if its coordinator has once answered within this. On a new connection, a delivery
+/// takes up to four round trips.
+pub const MAX_DELIVERY_ROUND_TRIP: Duration = from_millis(15);
+/// After this long, the lines of a query's later revisions go through the coordinator.
+pub const MAX_SUBSCRIPTION_DURATION: Duration = Duration::from_secs(60);
 
 /// How long a round of an early revision waits for a responsive node.
 pub const ROUND_TIMEOUT: Duration = from_millis(300);

@@ -3,21 +3,25 @@
 use super::ClientState;
 use super::inventory::{add_unlisted_pool_nodes, has_unlisted_nodes, mark_message};
 use super::received_lines::{PageLines, ReceivedLines};
+use super::subscriptions::subscribe_to_relays;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use insitu_model::record::{LineKey, Progress, Record};
 use insitu_protocol::coverage::CoverageCodec;
+use insitu_protocol::delivery::RelayOffer;
 use insitu_protocol::timelines::TimelinePage;
-use insitu_protocol::timeouts::MAX_POLL_PERIOD;
+use insitu_protocol::timeouts::{MAX_DELIVERY_ROUND_TRIP, MAX_POLL_PERIOD};
 use insitu_protocol::watch::{Pacing, Signal, watch};
 use insitu_protocol::{
     FileLength, FileOwner, Frame, FromClient, Hello, Losses, ToClient, Wire, WireError,
 };
 use insitu_trust::{Inventory, is_roster_serial};
+use parking_lot::Mutex;
 use std::sync::Arc;
 use tokio::sync::Notify;
-use tokio_util::sync::CancellationToken;
+use tokio::time::Instant;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 pub(super) enum Event {
     /// The first event. The query is sent only after it.
@@ -52,13 +56,17 @@ pub(super) enum Event {
 
 struct Connection {
     client: Arc<ClientState>,
+    coordinator_index: usize,
+    connected: Instant,
     wire: Wire,
     /// `None` once it has been sent.
     hello: Option<Hello>,
     poll_due: Arc<Notify>,
     interrupt: CancellationToken,
     is_interrupt_sent: bool,
-    lines: ReceivedLines,
+    lines: Arc<Mutex<ReceivedLines>>,
+    /// Ends the subscriptions to relays.
+    subscriptions: Option<DropGuard>,
     coverage: CoverageCodec,
     /// The coordinator's inventory lacks some of the client's nodes.
     has_unlisted_nodes: bool,
@@ -83,7 +91,10 @@ pub(super) fn start_attempt(
         Signal::Message(Ok(channel)) if let Some((client, hello, interrupt)) = start.take() => {
             let poll_due = Arc::new(Notify::new());
             let connection = Connection {
-                lines: ReceivedLines::new(client.runtime.clone()),
+                lines: Arc::new(Mutex::new(ReceivedLines::new(client.runtime.clone()))),
+                subscriptions: None,
+                coordinator_index,
+                connected: Instant::now(),
                 coverage: CoverageCodec::default(),
                 has_unlisted_nodes: false,
                 has_sent_inventory: false,
@@ -156,7 +167,7 @@ impl Connection {
                 ));
             }
             ToClient::Timelines(page) => {
-                let lines = self.lines.take_lines(&page);
+                let lines = self.lines.lock().take_lines(&page);
                 return Ok(Some(Event::Timelines(page, lines)));
             }
             ToClient::Error(cause) => return Ok(Some(Event::Rejected(cause))),
@@ -166,7 +177,7 @@ impl Connection {
             ToClient::Outdated(cause) => return Ok(Some(Event::Outdated(cause))),
             ToClient::Frame { header, group } => {
                 let frame = Frame::receive(header, &mut self.wire.reader).await?;
-                self.lines.add_frame(group, frame);
+                self.lines.lock().add_frame(group, frame)?;
             }
             ToClient::Inventory(signed) => {
                 let pinned = inventory.ok_or(WireError::Malformed)?;
@@ -190,9 +201,20 @@ impl Connection {
                     .send(&FromClient::Inventory(signed.into()))
                     .await?;
             }
+            ToClient::Relays(offer) => self.accept_relays(offer),
             ToClient::Heartbeat => return Ok(None),
         }
         Ok(Some(Event::Part))
+    }
+
+    fn accept_relays(&mut self, offer: RelayOffer) {
+        let mut near_coordinators = self.client.near_coordinators.lock();
+        if self.connected.elapsed() <= MAX_DELIVERY_ROUND_TRIP {
+            near_coordinators.insert(self.coordinator_index);
+        }
+        if near_coordinators.contains(&self.coordinator_index) {
+            self.subscriptions = Some(subscribe_to_relays(&self.client, offer, self.lines.clone()));
+        }
     }
 
     fn build_records_event(&self, mut records: Vec<Record>) -> Event {

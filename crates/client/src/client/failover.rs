@@ -385,6 +385,7 @@ impl Failover {
             },
             checks_lines: true,
             reads_line_runs: true,
+            reads_line_columns: true,
             required_level: get_required_level(&request),
             request,
             resume: self.returned_records.resume.clone().map(Box::new),
@@ -407,6 +408,7 @@ impl Failover {
                     && self.decline_count < MAX_DECLINES,
                 may_repeat: !self.has_repeated,
                 accepts_compact_coverage: true,
+                accepts_relays: true,
             },
             inventory: client.inventory.as_ref().map(|inventory| inventory.version),
         }

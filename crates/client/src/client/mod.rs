@@ -9,6 +9,7 @@ mod received_lines;
 mod records;
 mod returned_lines;
 mod returned_traces;
+mod subscriptions;
 mod summary;
 mod timelines;
 mod versions;
@@ -49,6 +50,8 @@ struct ClientState {
     preferences: Preferences,
     /// The usual time that a coordinator takes to answer a poll.
     response_time: Mutex<Duration>,
+    /// The indexes of the coordinators that have answered within [`insitu_protocol::timeouts::MAX_DELIVERY_ROUND_TRIP`].
+    near_coordinators: Mutex<BTreeSet<usize>>,
     inventory: Option<PinnedInventory>,
     saved_scope: OnceLock<Arc<SavedScope>>,
 }
@@ -121,6 +124,7 @@ impl Client {
             coordinators,
             preferences,
             response_time: Mutex::default(),
+            near_coordinators: Mutex::default(),
             inventory: None,
             saved_scope: OnceLock::new(),
         });
@@ -282,6 +286,7 @@ impl ClientState {
             coordinators,
             preferences,
             response_time: Mutex::new(*self.response_time.lock()),
+            near_coordinators: Mutex::default(),
             saved_scope: self.saved_scope.clone(),
             inventory: Some(PinnedInventory {
                 store,

@@ -1,13 +1,15 @@
-//! The groups of lines that a client has from one coordinator. It decodes them as they arrive.
+//! The groups of lines that a client has from one coordinator and its relays. It decodes them as they arrive.
 
 use compact_str::CompactString;
 use foldhash::HashMap;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready, try_join_all};
 use insitu_model::record::Line;
+use insitu_protocol::delivery::Delivery;
 use insitu_protocol::runtime::{JobKind, Runtime, run_blocking};
 use insitu_protocol::timelines::{TimelinePage, visit_lines};
-use insitu_protocol::{Frame, NodeIndex, WireError};
+use insitu_protocol::{Frame, FrameKind, NodeIndex, WireError};
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tokio::sync::Semaphore;
@@ -28,6 +30,16 @@ pub(super) struct ReceivedLines {
     /// Of those frames.
     text_bytes: usize,
     threads: Arc<Semaphore>,
+    /// By their ID. Any later page may refer to them.
+    deliveries: HashMap<u64, DeliveredFrames>,
+    /// Of their text.
+    delivered_bytes: usize,
+}
+
+struct DeliveredFrames {
+    frames: Vec<Frame>,
+    /// `None` until they have started, and empty once a group has taken them.
+    decodings: Option<Vec<Decoding>>,
 }
 
 /// The lines of one frame.
@@ -47,6 +59,9 @@ pub(super) struct PageLines {
 }
 
 impl ReceivedLines {
+    /// Beyond this much text from relays, the lines come from the coordinator, which knows when they can be dropped.
+    pub const MAX_DELIVERED_BYTES: usize = 16 << 20;
+
     pub fn new(runtime: Arc<dyn Runtime>) -> ReceivedLines {
         ReceivedLines {
             runtime,
@@ -54,13 +69,53 @@ impl ReceivedLines {
             decodings: BTreeMap::new(),
             text_bytes: 0,
             threads: Arc::new(Semaphore::new(MAX_DECODING_THREADS)),
+            deliveries: HashMap::default(),
+            delivered_bytes: 0,
         }
     }
 
-    pub fn add_frame(&mut self, group: u32, frame: Frame) {
-        let decoding = self.start_decoding(frame.clone());
-        self.decodings.entry(group).or_default().push(decoding);
-        self.frames.entry(group).or_default().push(frame);
+    /// Fails if `frame` names a delivery that this client has not acknowledged.
+    pub fn add_frame(&mut self, group: u32, frame: Frame) -> Result<(), WireError> {
+        let (frames, mut decodings) = match frame.header.kind {
+            FrameKind::Delivered => {
+                let delivery = self.deliveries.get_mut(&Delivery::parse_reference(&frame)?);
+                let DeliveredFrames { frames, decodings } = delivery.ok_or(WireError::Malformed)?;
+                (
+                    frames.clone(),
+                    std::mem::take(decodings.get_or_insert_default()),
+                )
+            }
+            _ => (vec![frame], Vec::new()),
+        };
+        if decodings.is_empty() {
+            decodings.extend(frames.iter().map(|it| self.start_decoding(it.clone())));
+        }
+        self.decodings.entry(group).or_default().extend(decodings);
+        self.frames.entry(group).or_default().extend(frames);
+        Ok(())
+    }
+
+    pub fn add_delivery(&mut self, Delivery { id, frames }: Delivery) -> Result<(), WireError> {
+        self.delivered_bytes += frames.iter().map(Frame::get_text_bytes).sum::<usize>();
+        if self.delivered_bytes > Self::MAX_DELIVERED_BYTES {
+            return Err(WireError::TooLarge(Self::MAX_DELIVERED_BYTES));
+        }
+        let decodings = None;
+        match self.deliveries.entry(id) {
+            Entry::Vacant(entry) => _ = entry.insert(DeliveredFrames { frames, decodings }),
+            Entry::Occupied(_) => return Err(WireError::Malformed),
+        }
+        Ok(())
+    }
+
+    /// Starts to decode the delivery `id`, unless a group has already taken it.
+    pub fn decode_delivery(&mut self, id: u64) {
+        if let Some(mut delivery) = self.deliveries.remove(&id) {
+            let frames = delivery.frames.iter().cloned();
+            (delivery.decodings)
+                .get_or_insert_with(|| frames.map(|it| self.start_decoding(it)).collect());
+            self.deliveries.insert(id, delivery);
+        }
     }
 
     /// The lines of `page`. Drops the groups that it does not list as kept.

@@ -25,7 +25,8 @@ use futures::stream::{BoxStream, SelectAll};
 use insitu_memory::{Purpose, Reservation};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_protocol::{
-    Block, Call, CallMode, End, Liveness, NodeIndex, Target, Task, Update, Urgency, encode,
+    Block, Call, CallMode, End, Frame, FrameKind, Liveness, NodeIndex, Target, Task, Update,
+    Urgency, encode,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -181,6 +182,7 @@ impl Calls {
             task,
             targets,
             is_regional: false,
+            delivery_key: None,
             delegation: None,
             urgency: self.urgency,
         };
@@ -210,6 +212,7 @@ impl Calls {
             task,
             targets: vec![Target::new(self.session.own_node)],
             is_regional: false,
+            delivery_key: None,
             delegation: None,
             urgency: self.urgency,
         };
@@ -494,7 +497,9 @@ impl Calls {
 }
 
 fn is_yielded_first(block: &Block) -> bool {
-    !block.frames.iter().all(is_reference) && !has_large_output(block)
+    let has_no_lines =
+        |frame: &Frame| is_reference(frame) || frame.header.kind == FrameKind::Delivered;
+    !block.frames.iter().all(has_no_lines) && !has_large_output(block)
 }
 
 /// A node must repeat its scan for such a reply.

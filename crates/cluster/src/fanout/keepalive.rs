@@ -50,6 +50,7 @@ pub(crate) async fn keep_sessions_alive(
                 task: task.clone(),
                 targets: nodes.into_iter().map(Target::new).collect(),
                 is_regional: false,
+                delivery_key: None,
                 urgency,
                 delegation: None,
             };

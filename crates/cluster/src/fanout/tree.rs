@@ -166,6 +166,21 @@ impl Tree {
         (branches.inspect(move |update| tree.update_attached_nodes(update))).boxed()
     }
 
+    /// The nodes that a call to all would now choose as relays in this node's region.
+    pub fn list_near_relays(&self) -> Vec<NodeIndex> {
+        let own_node = self.host.get_own_node();
+        let nodes = 0..self.topology.get_node_count() as NodeIndex;
+        let subtrees =
+            nodes.filter_map(|node| self.topology.find_subtree(own_node, node, self.is_flat));
+        let groups = subtrees.filter(|subtree| matches!(subtree, Subtree::Group(_)));
+        let find_relay = |group| {
+            let mut candidates = self.topology.list_relays(own_node, group).into_iter();
+            Some(candidates.find_map(|node| self.find_route(node))?.node)
+        };
+        let groups = BTreeSet::from_iter(groups.chain(self.own_subtree));
+        groups.into_iter().filter_map(find_relay).collect()
+    }
+
     fn update_attached_nodes(&self, update: &Update) {
         let answered = update.block.as_ref().map_or(&[][..], |block| &block.nodes);
         self.host.get_routes().record_answers(answered);

@@ -117,6 +117,7 @@ impl NodeCall {
             task: encode_task(&operator, self.feature_level),
             targets: senders.targets,
             is_regional: false,
+            delivery_key: None,
             urgency: None,
             delegation: None,
         };

@@ -106,7 +106,7 @@ impl TraceSet {
 
 impl Leaf {
     pub fn create_line_writer(&self) -> LineWriter {
-        LineWriter::new(self.node, self.reads_line_runs)
+        LineWriter::new(self.node, self.line_format)
     }
 
     /// Passes each event of `traces` in `range` to `visit` with its trace's fingerprint, from several threads.

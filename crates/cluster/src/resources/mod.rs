@@ -24,6 +24,7 @@ pub(crate) mod served_queries;
 mod services;
 mod slow_calls;
 pub(crate) mod store_calls;
+mod subscriptions;
 pub(crate) mod tuple_history;
 mod uptimes;
 pub(crate) mod used_queries;
@@ -84,6 +85,7 @@ pub(crate) struct Resources {
     pub page_shares: page_shares::PageShares,
     pub ping_budget: ping_budget::PingBudget,
     pub store_calls: Arc<StoreCalls>,
+    pub subscriptions: subscriptions::Subscriptions,
     pub file_lists: FileLists,
     pub followed_paths: FollowedPaths,
     pub followers: followers::Followers,
@@ -143,6 +145,7 @@ impl Resources {
             page_shares: page_shares::PageShares::default(),
             ping_budget: Default::default(),
             store_calls: Arc::default(),
+            subscriptions: subscriptions::Subscriptions::default(),
             file_lists: FileLists::new(&config.memory),
             followed_paths: FollowedPaths::default(),
             followers: followers::Followers::default(),

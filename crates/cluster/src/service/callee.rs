@@ -1,6 +1,7 @@
 //! The receiving end of a link: runs each call of another agent, as a leaf, a relay or a forwarder.
 
 use super::agent::Agent;
+use super::deliveries::deliver_lines;
 use super::incomplete_nodes::describe_incomplete_nodes;
 use super::local_call::{LocalEvent, run_call_with_early_frames};
 use super::query_age::{confirm_start, receive_answer};
@@ -351,6 +352,7 @@ impl Callee<'_> {
             (false, true) => RelayKind::Far,
             (false, false) => RelayKind::Near,
         };
+        let delivery_key = call.delivery_key;
         let shared_updates = (session.bundle_pulls).share_call(session, tree, &call, &self.contact);
         let updates = shared_updates.unwrap_or_else(|| tree.call(call, &self.contact));
         let updates = merge_updates(updates, targets.clone(), merger, kind);
@@ -361,7 +363,11 @@ impl Callee<'_> {
         if needs_engine_thread {
             events = poll_on_engine_thread(&*session.resources.runtime, events);
         }
-        Some(self.pace_events(events))
+        let events = self.pace_events(events);
+        Some(match delivery_key {
+            Some(key) => deliver_lines(self.session.clone(), key, events.boxed()).fuse(),
+            None => events,
+        })
     }
 
     /// Delays `events` to the agent's send rate. Polls are answered meanwhile.

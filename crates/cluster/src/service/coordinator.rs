@@ -1,6 +1,7 @@
 //! The coordinator's side of a client's channel: admission, heartbeats, records, and cancellation.
 
 use super::agent::Agent;
+use super::deliveries::offer_relays;
 use crate::engine::{ResultWriter, build_refusal, run_query};
 use crate::liveness::Contact;
 use crate::registry::{QueryCheck, start_query_check};
@@ -97,6 +98,7 @@ pub(super) async fn serve_client(
             .filter_map(find_coordinator),
     );
     let contact = Arc::new(Contact::new());
+    let may_offer_relays = hedge.accepts_relays && !writer.is_loopback();
     let admit_and_run = async {
         // It is dropped with this future, which ends the messages.
         let output = output;
@@ -113,6 +115,10 @@ pub(super) async fn serve_client(
         .await
         {
             Ok(attachment) => {
+                // Like every message, it waits until the roster is confirmed, so a revoked user gets no key.
+                if may_offer_relays && let Some(offer) = offer_relays(&attachment.session) {
+                    output.try_send(ToClient::Relays(offer));
+                }
                 let contact = contact.clone();
                 let run = async move {
                     run_query(

@@ -2,7 +2,9 @@
 
 use super::local_call::run_call;
 use crate::fanout::{Host, Route, RouteChecker, Routes, Topology, Updates};
+use crate::leaf::Operator;
 use crate::liveness::{Contact, Peers};
+use crate::operators::fetch_traces::FetchTraces;
 use crate::resources::reserved_bytes::reserve_bytes;
 use crate::session::Session;
 use bytes::Bytes;
@@ -66,6 +68,8 @@ impl Host for Session {
 
     fn authorize_call(&self, route: Route, call: &mut Call, is_root: bool) {
         self.add_credentials(route, call, is_root);
+        let is_fetch = is_root && call.task.tag == FetchTraces::TAG;
+        call.delivery_key = self.delivery_key.get().copied().filter(|_| is_fetch);
     }
 
     fn delegate_to_owner(&self) -> Option<Delegation> {

@@ -3,6 +3,7 @@
 mod agent;
 mod callee;
 mod coordinator;
+mod deliveries;
 mod embedded;
 mod host;
 mod incomplete_nodes;
@@ -141,6 +142,9 @@ async fn serve_channel(agent: Agent, Incoming { peer, channel }: Incoming) {
                 wire,
             ))
             .await;
+        }
+        (Peer::User(user), Ok(Hello::Subscription { key })) => {
+            Box::pin(resources.subscriptions.serve_client(user, key, wire)).await;
         }
         (Peer::Node(name), Ok(Hello::Open(open))) => {
             Box::pin(callee::serve_caller(&agent, name, *open, wire)).await;

@@ -53,6 +53,8 @@ pub(crate) struct Session {
     pub bundle_pulls: BundlePulls,
     /// Of the replies that count towards the send rate.
     pub sent_bytes: AtomicU64,
+    /// Set on a coordinator that has offered its relays to the client.
+    pub delivery_key: OnceLock<u64>,
     /// See [`Session::wait_until_recorded`].
     record_number: OnceLock<u64>,
 }
@@ -154,6 +156,7 @@ impl Session {
             ended: CancellationToken::new(),
             end: OnceLock::new(),
             sent_bytes: AtomicU64::new(0),
+            delivery_key: OnceLock::new(),
             record_number: OnceLock::new(),
             relay_tree: Mutex::default(),
             bundle_pulls: BundlePulls::default(),
@@ -218,6 +221,11 @@ impl Session {
         served
             .wait_until_written(*self.record_number.get_or_init(enqueue))
             .await;
+    }
+
+    /// The user whose credential the client has.
+    pub fn get_signer(&self) -> &str {
+        (self.delegated.as_ref()).map_or(&self.user, |delegated| &delegated.via)
     }
 
     pub fn get_request(&self) -> &Request {

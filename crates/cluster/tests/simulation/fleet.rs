@@ -250,7 +250,7 @@ impl Fleet {
         *node.process.lock() = Some((process, metrics, memory));
     }
 
-    fn create_endpoint(&self, address: usize, identity: Peer) -> Arc<Endpoint> {
+    pub fn create_endpoint(&self, address: usize, identity: Peer) -> Arc<Endpoint> {
         Arc::new(Endpoint {
             switch: self.switch.clone(),
             address,

@@ -13,6 +13,7 @@ mod checker;
 mod clock_steps;
 mod completion;
 mod deferred_checks;
+mod deliveries;
 mod fleet;
 mod fleet_costs;
 mod healed_faults;

@@ -1,48 +1,77 @@
 //! The encoding of a trace's lines in text frames, and their sizes.
 
+use super::columns::{COLUMNS_TAG, ColumnWriter, read_columns};
 use super::runs::{RUN_TAG, RunWriter, read_run};
 use crate::codec::{append_value, take_value};
-use crate::{Frame, FrameKind, MAX_TEXT_FRAME_BYTES, NodeIndex, WireError, tag_struct};
+use crate::{Frame, FrameKind, MAX_TEXT_FRAME_BYTES, NodeIndex, Query, WireError, tag_struct};
 use insitu_join::TraceEvent;
 use insitu_model::record::Line;
 use insitu_query::Micros;
 use std::cmp::Reverse;
+use std::mem::take;
 
-/// A record of a text frame is these three values, or a run of many lines.
+/// A record of a text frame is these three values, or a run or the columns of many lines.
 pub struct TraceLine {
     pub fingerprint: [u8; 8],
     pub node: NodeIndex,
     pub line: Line,
 }
 
+/// The records that a node writes. A client reads those of its own and of earlier releases.
+#[derive(Clone, Copy, Debug)]
+pub enum LineFormat {
+    SingleLines,
+    Runs,
+    Columns,
+}
+
 /// Encodes the lines of one node.
 pub struct LineWriter {
     node: NodeIndex,
     frames: Vec<Frame>,
-    text: Vec<u8>,
-    /// Takes the place of `text` if the client reads runs.
-    run: Option<RunWriter>,
+    records: Records,
+}
+
+/// Those of the next frame.
+enum Records {
+    SingleLines(Vec<u8>),
+    Run(RunWriter),
+    Columns(Box<ColumnWriter>),
+}
+
+impl LineFormat {
+    /// The best one that the client of `query` reads.
+    pub fn choose_for(query: &Query) -> LineFormat {
+        match (query.reads_line_columns, query.reads_line_runs) {
+            (true, _) => LineFormat::Columns,
+            (false, true) => LineFormat::Runs,
+            (false, false) => LineFormat::SingleLines,
+        }
+    }
 }
 
 impl LineWriter {
-    /// `writes_runs` is [`crate::Query::reads_line_runs`].
-    pub fn new(node: NodeIndex, writes_runs: bool) -> LineWriter {
+    pub fn new(node: NodeIndex, format: LineFormat) -> LineWriter {
         LineWriter {
             node,
             frames: Vec::new(),
-            text: Vec::new(),
-            run: writes_runs.then(RunWriter::default),
+            records: match format {
+                LineFormat::SingleLines => Records::SingleLines(Vec::new()),
+                LineFormat::Runs => Records::Run(RunWriter::default()),
+                LineFormat::Columns => Records::Columns(Box::default()),
+            },
         }
     }
 
     pub fn add_line(&mut self, fingerprint: u64, line: Line) {
-        match &mut self.run {
-            Some(run) => run.add_line(fingerprint, line),
-            None => {
-                append_value(&fingerprint.to_le_bytes(), &mut self.text);
-                append_value(&self.node, &mut self.text);
-                append_value(&line, &mut self.text);
+        match &mut self.records {
+            Records::SingleLines(text) => {
+                append_value(&fingerprint.to_le_bytes(), text);
+                append_value(&self.node, text);
+                append_value(&line, text);
             }
+            Records::Run(run) => run.add_line(fingerprint, line),
+            Records::Columns(columns) => columns.add_line(fingerprint, line),
         }
         if self.get_length() >= MAX_TEXT_FRAME_BYTES {
             self.finish_frame();
@@ -57,15 +86,18 @@ impl LineWriter {
     }
 
     fn get_length(&self) -> usize {
-        self.run
-            .as_ref()
-            .map_or(self.text.len(), RunWriter::get_length)
+        match &self.records {
+            Records::SingleLines(text) => text.len(),
+            Records::Run(run) => run.get_length(),
+            Records::Columns(columns) => columns.get_length(),
+        }
     }
 
     fn finish_frame(&mut self) {
-        let mut text = match &mut self.run {
-            Some(run) => std::mem::take(run).into_record(self.node),
-            None => std::mem::take(&mut self.text),
+        let mut text = match &mut self.records {
+            Records::SingleLines(text) => take(text),
+            Records::Run(run) => take(run).into_record(self.node),
+            Records::Columns(columns) => take(&mut **columns).into_record(self.node),
         };
         text.shrink_to_fit();
         self.frames
@@ -87,6 +119,9 @@ pub fn visit_lines(frame: Frame, mut visit: impl FnMut(TraceLine)) -> Result<(),
         if *tag == RUN_TAG {
             rest = after_tag;
             read_run(&mut rest, &mut visit).ok_or(WireError::Malformed)?;
+        } else if *tag == COLUMNS_TAG {
+            rest = after_tag;
+            read_columns(&mut rest, &mut visit).ok_or(WireError::Malformed)?;
         } else {
             visit(
                 take_value(&mut rest)?,
@@ -186,8 +221,9 @@ mod tests {
         let [time, offset, position, fingerprint] =
             [(); 4].map(|()| extremes[rng.random_range(0..6)]);
         let text = format!(
-            "span={:08x} {}",
+            "span={:08x} 00:00.000 {:016x} {}",
             rng.random::<u32>(),
+            rng.random_range(0..500u64),
             "x".repeat(rng.random_range(0..300))
         );
         let path = "/logs".repeat([1, 200][rng.random_range(0..2)]);
@@ -231,14 +267,21 @@ mod tests {
         (fingerprint, line)
     }
 
-    fn write_lines(lines: &[(u64, Line)], writes_runs: bool) -> Vec<Frame> {
-        let mut writer = LineWriter::new(7, writes_runs);
+    fn write_lines(lines: &[(u64, Line)], format: LineFormat) -> Vec<Frame> {
+        let mut writer = LineWriter::new(7, format);
         (lines.iter().cloned()).for_each(|(fingerprint, line)| writer.add_line(fingerprint, line));
         writer.into_frames()
     }
 
     #[test]
-    fn runs_and_single_lines_round_trip_in_concatenated_frames() {
+    fn all_formats_round_trip_in_concatenated_frames() {
+        use LineFormat::{Columns, Runs, SingleLines};
+        check_round_trip([Runs, SingleLines, Runs]);
+        check_round_trip([Columns, Runs, Columns]);
+        check_round_trip([Columns; 3]);
+    }
+
+    fn check_round_trip(formats: [LineFormat; 3]) {
         let mut rng = StdRng::seed_from_u64(1);
         let expected = Vec::from_iter((0..3_000).map(|_| draw_line(&mut rng)));
         let chunks = [
@@ -246,8 +289,8 @@ mod tests {
             &expected[2_900..2_950],
             &expected[2_950..],
         ];
-        let frames = (chunks.into_iter().zip([true, false, true]))
-            .flat_map(|(lines, writes_runs)| write_lines(lines, writes_runs));
+        let frames = (chunks.into_iter().zip(formats))
+            .flat_map(|(lines, format)| write_lines(lines, format));
         let mut lines = Vec::new();
         for frame in Frame::pack(frames.collect(), false) {
             let add_line = |it: TraceLine| {
@@ -260,9 +303,14 @@ mod tests {
     }
 
     #[test]
-    fn cut_run_is_malformed_and_altered_run_does_not_panic() {
+    fn cut_record_is_malformed_and_altered_record_does_not_panic() {
+        check_damaged_record(LineFormat::Runs);
+        check_damaged_record(LineFormat::Columns);
+    }
+
+    fn check_damaged_record(format: LineFormat) {
         let mut rng = StdRng::seed_from_u64(2);
-        let bytes = write_lines(&[(); 8].map(|()| draw_line(&mut rng)), true)
+        let bytes = write_lines(&[(); 8].map(|()| draw_line(&mut rng)), format)
             .remove(0)
             .bytes;
         let read = |bytes: Vec<u8>| {

@@ -3,11 +3,16 @@
 //! A node encodes lines into text frames (`lines`). Relays and the coordinator forward those without decoding them,
 //! and the coordinator adds a [`TimelinePage`]. The client decodes them, and marks and stitches each trace.
 
+mod columns;
 mod lines;
 mod matcher;
 mod runs;
+mod tokens;
 
-pub use lines::{LineWriter, TraceSize, get_trace_event, is_unpaired, measure_line, visit_lines};
+pub(crate) use columns::merge_columns;
+pub use lines::{
+    LineFormat, LineWriter, TraceSize, get_trace_event, is_unpaired, measure_line, visit_lines,
+};
 pub use matcher::Matcher;
 
 use crate::{ResumeCursor, tag_struct};

@@ -1,5 +1,5 @@
 //! A record of a text frame with many lines of one node. Their texts are adjacent, which compresses better than texts
-//! between numbers, and what they have in common is sent once.
+//! between numbers, and what they have in common is sent once. It is what 0.4.0 writes and reads.
 //!
 //! ```text
 //! run   = RUN_TAG  [node]  [length of the entries]  entry*  text*
@@ -13,7 +13,7 @@
 use crate::NodeIndex;
 use crate::codec::{append_value, take_value};
 use foldhash::HashMap;
-use insitu_model::record::Line;
+use insitu_model::record::{Line, LineContent};
 use insitu_model::varint::{read_varint, write_varint};
 use insitu_query::Micros;
 use std::mem::{replace, take};
@@ -21,7 +21,7 @@ use std::mem::{replace, take};
 /// No CBOR value starts with it.
 pub(super) const RUN_TAG: u8 = 0xff;
 /// A longer shape gets no number, which bounds the memory that a few bytes of a run can stand for.
-const MAX_SHAPE_BYTES: usize = 512;
+pub(super) const MAX_SHAPE_BYTES: usize = 512;
 
 #[derive(Default)]
 pub(super) struct RunWriter {
@@ -35,12 +35,44 @@ pub(super) struct RunWriter {
     previous_end: u64,
 }
 
-fn write_signed(output: &mut Vec<u8>, value: i64) {
+pub(super) fn write_signed(output: &mut Vec<u8>, value: i64) {
     write_varint(output, ((value << 1) ^ (value >> 63)) as u64);
 }
 
-fn read_signed(bytes: &mut &[u8]) -> Option<i64> {
+pub(super) fn read_signed(bytes: &mut &[u8]) -> Option<i64> {
     read_varint(bytes).map(|value| (value >> 1) as i64 ^ -((value & 1) as i64))
+}
+
+/// What a line has beside its shape and its text.
+pub(super) struct LineNumbers {
+    pub time: Micros,
+    pub offset: u64,
+    pub duration: Option<Micros>,
+}
+
+/// The shape of `line`, its content and its numbers.
+pub(super) fn split_line(mut line: Line) -> (Line, LineContent, LineNumbers) {
+    let numbers = LineNumbers {
+        time: take(&mut line.key.time),
+        offset: take(&mut line.key.id.offset),
+        duration: (line.duration.as_mut()).map(|duration| take(&mut duration.length)),
+    };
+    line.position = line.position.wrapping_sub(numbers.offset);
+    let (strings, _) = line.content.split_strings();
+    let content = replace(&mut line.content, strings);
+    (line, content, numbers)
+}
+
+impl LineNumbers {
+    /// Reverses [`split_line`] on the shape `line`. `buffer` saves an allocation.
+    pub fn restore_line(self, line: &mut Line, text: &[u8], buffer: &mut Vec<u8>) {
+        if let Some((duration, length)) = line.duration.as_mut().zip(self.duration) {
+            duration.length = length;
+        }
+        (line.key.time, line.key.id.offset) = (self.time, self.offset);
+        line.position = line.position.wrapping_add(self.offset);
+        line.content = line.content.join_text(text, buffer);
+    }
 }
 
 impl RunWriter {
@@ -48,15 +80,20 @@ impl RunWriter {
         self.entries.len() + self.texts.len()
     }
 
-    pub fn add_line(&mut self, fingerprint: u64, mut line: Line) {
-        let (time, offset) = (take(&mut line.key.time), take(&mut line.key.id.offset));
-        let duration = (line.duration.as_mut()).map(|duration| take(&mut duration.length));
-        line.position = line.position.wrapping_sub(offset);
-        let (strings, text) = line.content.split_strings();
+    pub fn add_line(&mut self, fingerprint: u64, line: Line) {
+        let (
+            shape,
+            content,
+            LineNumbers {
+                time,
+                offset,
+                duration,
+            },
+        ) = split_line(line);
+        let text = content.get_text();
         let text_length = text.len() as u64;
         self.texts.extend_from_slice(text);
-        line.content = strings;
-        self.write_shape(&line);
+        self.write_shape(&shape);
         let (entries, next_number) = (&mut self.entries, self.trace_numbers.len() as u64 + 1);
         match *self.trace_numbers.entry(fingerprint).or_insert(next_number) {
             number if number < next_number => write_varint(entries, number),
@@ -120,14 +157,18 @@ pub(super) fn read_run(
         };
         time = time.wrapping_add(read_signed(entries)?);
         let offset = end.wrapping_add_signed(read_signed(entries)?);
-        if let Some(duration) = &mut line.duration {
-            duration.length = read_signed(entries)?;
-        }
+        let duration = match line.duration {
+            Some(_) => Some(read_signed(entries)?),
+            None => None,
+        };
         let text = bytes.split_off(..read_varint(entries)?.try_into().ok()?)?;
         end = offset.wrapping_add(text.len() as u64);
-        (line.key.time, line.key.id.offset) = (time, offset);
-        line.position = line.position.wrapping_add(offset);
-        line.content = line.content.join_text(text, &mut buffer);
+        LineNumbers {
+            time,
+            offset,
+            duration,
+        }
+        .restore_line(&mut line, text, &mut buffer);
         visit(fingerprint, node, line);
     }
     Some(())
