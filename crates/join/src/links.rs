@@ -33,7 +33,7 @@ pub use graph::{LinkGraph, LinkGraphBuilder};
 pub use keyless::{KeylessCollector, KeylessTuples, SortedIds};
 pub use lines::{VisitParsedLine, visit_parsed_trace_lines, visit_trace_events};
 pub use members::{Member, MemberSearch, list_own_ids};
-pub use node::{TooManyLinks, answer_request};
+pub use node::{TooManyLinks, answer_request, find_children};
 pub use offers::{OfferedLinks, answer_selection, encode_offer};
 pub use packing::{decode_ids, decode_links, encode_ids, encode_links};
 pub use parents::ParentSearch;

@@ -72,10 +72,37 @@ impl FileCursor {
     pub fn read_ranges(
         &mut self,
         ranges: &[Range<u64>],
+        buffer: &mut [u8],
+        report_progress: &dyn Fn(),
+    ) -> Result<(), ReadError> {
+        let result = match self.decompressor {
+            None => self.read_plain_ranges(ranges, buffer, report_progress),
+            Some(_) => self.decode_ranges(ranges, buffer, report_progress),
+        };
+        self.check_content()?;
+        result
+    }
+
+    fn read_plain_ranges(
+        &self,
+        ranges: &[Range<u64>],
+        buffer: &mut [u8],
+        report_progress: &dyn Fn(),
+    ) -> Result<(), ReadError> {
+        let size = self.fingerprint.get_used_size();
+        let is_whole = ranges.iter().all(|range| range.end <= size)
+            && self.file.read_ranges(ranges, buffer, report_progress)?;
+        is_whole.then_some(()).ok_or(ReadError::Gone)
+    }
+
+    /// For a plain generation whose file has been compressed since it was listed.
+    fn decode_ranges(
+        &mut self,
+        ranges: &[Range<u64>],
         mut buffer: &mut [u8],
         report_progress: &dyn Fn(),
     ) -> Result<(), ReadError> {
-        let result = ranges.iter().try_for_each(|range| {
+        ranges.iter().try_for_each(|range| {
             let mut rest = buffer
                 .split_off_mut(..(range.end - range.start) as usize)
                 .ok_or(ReadError::Gone)?;
@@ -87,9 +114,7 @@ impl FileCursor {
             }
             report_progress();
             Ok(())
-        });
-        self.check_content()?;
-        result
+        })
     }
 
     fn read_unchecked(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, ReadError> {

@@ -6,6 +6,7 @@ mod file_system;
 mod mapped;
 mod nul_runs;
 mod page_cache;
+mod prefetch;
 mod proxy;
 
 pub(crate) use nul_runs::skipped_holes::{has_data_before, report_unchecked_holes};
@@ -17,12 +18,14 @@ use crate::resolve::open_real_path;
 use crate::stamp::{Stamp, get_birth_time};
 use file_system::locks_inode_on_read;
 use page_cache::ScanReader;
+use prefetch::{Prefetcher, read_each};
 use proxy::Proxy;
 use rustix::fs::{Advice, OFlags};
 use rustix::io::Errno;
 use std::fs::File;
 use std::io;
 use std::num::NonZeroU64;
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
@@ -137,6 +140,34 @@ impl LogFile {
         Ok(count)
     }
 
+    /// Fills `buffer` with the bytes of `ranges`, one after the other, and calls `report_progress` after each. Returns
+    /// false if the file ends before one of them does.
+    pub fn read_ranges(
+        &self,
+        ranges: &[Range<u64>],
+        mut buffer: &mut [u8],
+        report_progress: &dyn Fn(),
+    ) -> io::Result<bool> {
+        let open_file = &*self.open_file;
+        let mut read_range = |range: &Range<u64>, is_prefetched: bool| {
+            let Some(part) = buffer.split_off_mut(..(range.end - range.start) as usize) else {
+                return Ok(false);
+            };
+            let count = match is_prefetched {
+                true => open_file.fill_buffer(range.start, part, false)?,
+                false => self.read_at(range.start, part)?,
+            };
+            report_progress();
+            Ok(count == part.len())
+        };
+        // A prefetch takes the same lock as a read, and may hang on a remote mount.
+        if self.text.is_some() || self.proxy.is_some() || open_file.is_mapped {
+            return read_each(ranges, |range| read_range(range, false));
+        }
+        let record_read = |length| open_file.record_read(length);
+        (open_file.prefetcher).read_ranges(&open_file.file, ranges, record_read, read_range)
+    }
+
     /// Starts to read the bytes that a fingerprint needs into the page cache, and does not wait for them.
     pub fn prefetch_ends(&self) -> io::Result<()> {
         let size = self.open_file.get_stamp()?.size;
@@ -161,6 +192,7 @@ struct OpenFile {
     bytes_read: AtomicU64,
     keeps_pages: AtomicBool,
     scan_reader: ScanReader,
+    prefetcher: Prefetcher,
 }
 
 impl OpenFile {
@@ -189,6 +221,7 @@ impl OpenFile {
             bytes_read: 0.into(),
             keeps_pages: false.into(),
             scan_reader: ScanReader::new(!is_mapped),
+            prefetcher: Prefetcher::default(),
         }))
     }
 
@@ -196,11 +229,18 @@ impl OpenFile {
         Stamp::read_open_file(&self.file)
     }
 
-    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-        let length = buffer.len() as u64;
+    /// Returns whether a read of `length` bytes is part of a scan.
+    fn record_read(&self, length: u64) -> bool {
         let total_length = self.bytes_read.fetch_add(length, Relaxed) + length;
-        let is_scan = (length >= SCAN_READ_LENGTH || total_length >= SCAN_BYTES)
-            && !self.keeps_pages.load(Relaxed);
+        (length >= SCAN_READ_LENGTH || total_length >= SCAN_BYTES)
+            && !self.keeps_pages.load(Relaxed)
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        self.fill_buffer(offset, buffer, self.record_read(buffer.len() as u64))
+    }
+
+    fn fill_buffer(&self, offset: u64, buffer: &mut [u8], is_scan: bool) -> io::Result<usize> {
         let mut filled = 0;
         while filled < buffer.len() {
             let position = offset + filled as u64;

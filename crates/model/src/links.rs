@@ -101,6 +101,17 @@ pub trait LinkSnapshot {
         visit: &(dyn Fn(&[Pair]) + Sync),
     );
 
+    /// Visits the pairs in `window` whose child is a request ID, and whose parent's fingerprint is one of `parents`. Unlike
+    /// [`Self::visit_linking_events`], it reports no undecided event. Returns false if only that can find those pairs.
+    fn visit_request_pairs(
+        &self,
+        _parents: &[u64],
+        _window: Window,
+        _visit: &(dyn Fn(&[Pair]) + Sync),
+    ) -> bool {
+        false
+    }
+
     /// Visits each event in `window` that has a primary ID among `ids`, once, and stops soon after `visit` breaks.
     /// [`Line::steps`] is set from `steps`.
     fn visit_events(

@@ -31,8 +31,9 @@ use insitu_model::store::{
 };
 use insitu_query::Micros;
 use insitu_query::filter::Filter;
-use insitu_query::ids::{Id, Rank, RankMask};
+use insitu_query::ids::{Id, IdField, Rank, RankMask};
 use insitu_query::time::Window;
+use links::pairs::PairFilter;
 use report::duplicates::DuplicateFinder;
 use sinks::{CountSink, TupleSink};
 use std::collections::BTreeMap;
@@ -367,8 +368,22 @@ impl LinkSnapshot for NodeSnapshot {
         window: Window,
         visit: &(dyn Fn(&[Pair]) + Sync),
     ) {
-        self.find_pairs(rank, children, window, visit);
+        self.find_pairs(rank, PairFilter::Children(children), window, visit);
         self.report_undecided_pairs(rank, children, window);
+    }
+
+    fn visit_request_pairs(
+        &self,
+        parents: &[u64],
+        window: Window,
+        visit: &(dyn Fn(&[Pair]) + Sync),
+    ) -> bool {
+        let fields = &self.get_fields().ids;
+        // Another reading of an event can make its request ID a primary one, which only its line shows.
+        let rank = (fields.find_rank(&IdField::Request))
+            .filter(|_| fields.is_default() && !self.has_undecided_ids(window));
+        rank.inspect(|&rank| self.find_pairs(rank, PairFilter::Parents(parents), window, visit))
+            .is_some()
     }
 
     fn visit_events(

@@ -64,12 +64,28 @@ pub(super) struct EarlyRevisions {
     /// The start of the newest range, once a revision has covered it.
     pub frontier: Option<Micros>,
     pub estimate: Option<Estimate>,
-    /// What a join of the whole window is expected to take, from the last join of a part of it.
+    /// What a join of the whole window is expected to take, from the last join of a part of it. It leaves out the outlines, which
+    /// end at the deadline with the newest traces.
     pub whole_join_duration: Option<Duration>,
+    /// The traces of the whole window whose outlines are expected to be needed.
+    pub whole_candidate_count: f64,
+    /// The number of candidates of the last join with outlines and the time for those, until [`Self::take_join_duration`].
+    pub last_outlines: (usize, Duration),
+    /// In the last round of outlines.
+    pub seconds_per_outline: Option<f64>,
     /// A pass has joined the whole window of most nodes.
     pub has_whole_join: bool,
     /// The nodes that gave no sample.
     pub unsampled_node_count: usize,
+}
+
+impl EarlyRevisions {
+    /// The part of `duration` that was not for outlines, after a join of `share` of the matches.
+    pub fn take_join_duration(&mut self, duration: Duration, share: f64) -> Duration {
+        let (candidate_count, outline_duration) = std::mem::take(&mut self.last_outlines);
+        self.whole_candidate_count = candidate_count as f64 / share;
+        duration.saturating_sub(outline_duration)
+    }
 }
 
 /// What the next pass covers.
@@ -221,10 +237,14 @@ impl Volume {
     }
 
     pub fn is_broad(&self) -> bool {
+        self.has_many_tuples() || (self.reads_spans && self.source_count > BROAD_SPAN_SOURCE_COUNT)
+    }
+
+    /// Whether the join is broad even without its outlines.
+    pub fn has_many_tuples(&self) -> bool {
         (self.tuple_count > self.broad_count
             && self.source_count > MIN_SOURCE_FACTOR * self.broad_count)
             || self.max_node_count > MAX_NODE_FACTOR * self.broad_count
-            || (self.reads_spans && self.source_count > BROAD_SPAN_SOURCE_COUNT)
     }
 
     pub fn is_worth_estimating(&self) -> bool {

@@ -1,16 +1,20 @@
 //! Finds the links of given IDs. They travel in the frames of the reply.
 
+use super::packed_ids::PackedIds;
 use crate::leaf::{Leaf, NodeCall, Operator, OutputSize, Reply};
 use insitu_join::DecodeError;
 use insitu_join::links::{
     Link, LinkGraph, LinkReply, LinkRequest, answer_request, decode_links, encode_links,
+    find_children,
 };
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
-use insitu_protocol::{Block, Frame, FrameKind, tag_struct};
+use insitu_protocol::{Block, FeatureLevel, Frame, FrameKind, tag_struct};
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
 
+/// From this level on, a node knows [`FindLinks::packed_parents`].
+const PACKED_PARENTS_LEVEL: FeatureLevel = 4;
 /// The most links that one round keeps, at 48 bytes each.
 const MAX_DECODED_LINKS: usize = 1 << 20;
 
@@ -26,8 +30,31 @@ pub(crate) struct FindLinks<const IS_FOR_FETCH: bool> {
     pub has_fallback: bool,
     /// With `has_fallback`, the frames of all targets are replaced by an empty one if they exceed this.
     pub max_bytes: Option<u64>,
+    /// Replaces the empty parents of a `request` for children. The reply then needs no names.
+    pub packed_parents: Option<PackedIds>,
 }
-tag_struct!(impl[const IS_FOR_FETCH: bool] FindLinks<IS_FOR_FETCH> { 1: request, 2: window, 3: link_set, 4: has_fallback, 5: max_bytes });
+tag_struct!(impl[const IS_FOR_FETCH: bool] FindLinks<IS_FOR_FETCH> { 1: request, 2: window, 3: link_set, 4: has_fallback, 5: max_bytes, 6: packed_parents });
+
+impl<const IS_FOR_FETCH: bool> FindLinks<IS_FOR_FETCH> {
+    /// For a caller that does not need the names of the parents, if all nodes have `level`.
+    pub fn omit_names(&mut self, level: FeatureLevel) {
+        if let LinkRequest::Children { parents, .. } = &mut self.request
+            && level >= PACKED_PARENTS_LEVEL
+            && let Some(packed) = PackedIds::pack(parents)
+        {
+            (*parents, self.packed_parents) = (Vec::new(), Some(packed));
+        }
+    }
+
+    fn unpack_parents(&mut self) -> Result<(), GapReason> {
+        if let (LinkRequest::Children { parents, .. }, Some(packed)) =
+            (&mut self.request, &self.packed_parents)
+        {
+            *parents = packed.unpack().map_err(|_| GapReason::Version)?;
+        }
+        Ok(())
+    }
+}
 
 impl<const IS_FOR_FETCH: bool> Operator for FindLinks<IS_FOR_FETCH> {
     const TAG: u32 = if IS_FOR_FETCH { 34 } else { 33 };
@@ -55,10 +82,22 @@ impl<const IS_FOR_FETCH: bool> Operator for FindLinks<IS_FOR_FETCH> {
     async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
         let find_links = |operator: &Self, leaf: &Leaf, range| {
             let context = leaf.get_link_context(operator.window, range);
+            let mut operator = operator.clone();
+            operator.unpack_parents()?;
             if !operator.request.is_valid(context.fields) {
                 return Err(GapReason::Version);
             }
-            let output = answer_request(&*leaf.get_snapshot(), context, &operator.request);
+            let snapshot = &*leaf.get_snapshot();
+            let output = match (&operator.request, &operator.packed_parents) {
+                (
+                    LinkRequest::Children {
+                        parents,
+                        child_ranks,
+                    },
+                    Some(_),
+                ) => find_children(snapshot, context, (parents, *child_ranks), false),
+                (request, _) => answer_request(snapshot, context, request),
+            };
             if output.is_err() && operator.has_fallback {
                 return Ok(Reply {
                     output: LinkReply::default(),

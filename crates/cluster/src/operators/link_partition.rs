@@ -202,6 +202,7 @@ impl Owner<'_> {
                     link_set: None,
                     has_fallback: false,
                     max_bytes: None,
+                    packed_parents: None,
                 };
                 let reply = self.pull(operator, targets).await?;
                 decode_link_frames(reply.output, &reply.frames, is_requested)?

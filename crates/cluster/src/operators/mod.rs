@@ -20,6 +20,7 @@ pub(crate) mod link_partition;
 pub(crate) mod list_keyless_ids;
 pub(crate) mod list_queries;
 pub(crate) mod measure_traces;
+mod packed_ids;
 pub(crate) mod probe;
 pub(crate) mod read_lines;
 pub(crate) mod read_link_partition;

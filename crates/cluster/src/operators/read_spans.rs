@@ -55,7 +55,7 @@ impl<const IS_AFTER_COUNT: bool> Operator for ReadSpans<IS_AFTER_COUNT> {
     async fn run(self, call: NodeCall, members: MemberList) -> Result<Block, GapReason> {
         let read = move |operator: &Self, leaf: &Leaf, range| operator.read(&members, leaf, range);
         let session = &call.session;
-        // Each query has up to 16 owners. Their reads take turns, after those of the queries that have cost little so far.
+        // Each query has up to 64 owners. Their reads take turns, after those of the queries that have cost little so far.
         let rank = Rank {
             user_share: session.leaf.work.is_long().into(),
             started: session.resources.runtime.get_time(),

@@ -159,7 +159,7 @@ fn candidates_past_the_budget_move_the_start_of_the_window() {
 }
 
 /// A result in another order has the traces of the default one, or says that it may not.
-fn check_order(fleet: &Fleet, request: &Request, answer: &Answer) {
+pub fn check_order(fleet: &Fleet, request: &Request, answer: &Answer) {
     let (options, traces) = (&request.options, list_traces(answer));
     if answer.summary.status == Status::Complete {
         let get_key = |trace: &&Trace| {

@@ -28,7 +28,7 @@ const PATTERNS: [&str; 7] = [
     "{short} or {proxied} times 2",
 ];
 
-async fn start_fleet(rng: &mut StdRng, node_count: usize) -> Fleet {
+pub fn create_fleet(rng: &mut StdRng, node_count: usize) -> Fleet {
     let mut events = generate_events(rng.random(), node_count, TRACE_COUNT);
     for events in &mut events {
         // A node takes part only in the link rounds for its kinds of IDs.
@@ -40,8 +40,11 @@ async fn start_fleet(rng: &mut StdRng, node_count: usize) -> Fleet {
             }
         }
     }
-    let fleet = Fleet::new(rng.random(), events, Limits::default());
-    fleet.start_agents().await
+    Fleet::new(rng.random(), events, Limits::default())
+}
+
+async fn start_fleet(rng: &mut StdRng, node_count: usize) -> Fleet {
+    create_fleet(rng, node_count).start_agents().await
 }
 
 fn draw_linked_request(rng: &mut StdRng) -> Request {

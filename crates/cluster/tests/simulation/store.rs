@@ -514,6 +514,44 @@ impl LinkSnapshot for StoreSnapshot {
         }
     }
 
+    fn visit_request_pairs(
+        &self,
+        parents: &[u64],
+        window: Window,
+        visit: &(dyn Fn(&[Pair]) + Sync),
+    ) -> bool {
+        let parents: std::collections::HashSet<u64> = parents.iter().copied().collect();
+        for (_, event) in self.list_events() {
+            if window.contains(event.time) && parents.contains(&event.get_primary_id().fingerprint)
+            {
+                event.visit_ids(|ids| {
+                    let fields = IdFields::default();
+                    let pairs = Pair::list_from_ids(&fields, FINGERPRINT_SEED, ids, event.time);
+                    visit(&Vec::from_iter(
+                        pairs.filter(|it| it.child.rank == REQUEST_RANK),
+                    ));
+                });
+            }
+        }
+        true
+    }
+
+    /// Like the real store, it leaves out the lines of trace IDs if no pair is needed.
+    fn visit_linking_events(
+        &self,
+        ids: &[Id],
+        child_ranks: u16,
+        window: Window,
+        visit: &(dyn Fn(&FoundEvent<'_>) -> ControlFlow<()> + Sync),
+    ) {
+        self.visit_events(ids, window, &[], &|event| match child_ranks == 0
+            && event.ids[0].id.rank == KEY_RANK
+        {
+            true => ControlFlow::Continue(()),
+            false => visit(event),
+        });
+    }
+
     fn visit_events(
         &self,
         ids: &[Id],

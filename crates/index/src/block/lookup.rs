@@ -11,32 +11,43 @@ use foldhash::HashSet;
 use insitu_model::store::Work;
 use multiversion::multiversion;
 
-const FILTER_LENGTH: usize = 1 << 13;
+const MIN_FILTER_WORDS: usize = 1 << 9;
+/// A larger filter would leave the processor's second cache.
+const MAX_FILTER_WORDS: usize = 1 << 15;
 /// The rows that are compared at once, to one bit each.
 const MASK_LENGTH: usize = u32::BITS as usize;
 
 pub struct FingerprintSet {
     fingerprints: HashSet<u64>,
-    /// By the low bits of a fingerprint. It rejects nearly all others faster than the set.
-    may_contain: Box<[bool; FILTER_LENGTH]>,
+    /// A power of two of bits, by the low bits of a fingerprint. It rejects nearly all others faster than the set.
+    filter: Box<[u64]>,
 }
 
 impl FingerprintSet {
     pub fn new(fingerprints: &[u64]) -> FingerprintSet {
-        let mut may_contain = Box::new([false; FILTER_LENGTH]);
-        fingerprints
-            .iter()
-            .for_each(|&fingerprint| may_contain[fingerprint as usize % FILTER_LENGTH] = true);
-        FingerprintSet {
+        let word_count = fingerprints.len().next_power_of_two();
+        let mut set = FingerprintSet {
             fingerprints: fingerprints.iter().copied().collect(),
-            may_contain,
+            filter: vec![0; word_count.clamp(MIN_FILTER_WORDS, MAX_FILTER_WORDS)].into(),
+        };
+        for &fingerprint in fingerprints {
+            let (index, mask) = set.locate_bit(fingerprint);
+            set.filter[index] |= mask;
         }
+        set
+    }
+
+    #[inline]
+    fn locate_bit(&self, fingerprint: u64) -> (usize, u64) {
+        let bit_count = u64::from(u64::BITS);
+        let index = (fingerprint / bit_count) as usize & (self.filter.len() - 1);
+        (index, 1 << (fingerprint % bit_count))
     }
 
     #[inline]
     pub fn contains(&self, fingerprint: u64) -> bool {
-        self.may_contain[fingerprint as usize % FILTER_LENGTH]
-            && self.fingerprints.contains(&fingerprint)
+        let (index, mask) = self.locate_bit(fingerprint);
+        self.filter[index] & mask != 0 && self.fingerprints.contains(&fingerprint)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::Member;
 use super::members::list_own_ids;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use insitu_model::links::{FoundEvent, LinkSnapshot};
 use insitu_model::record::{Line, LineIds};
 use insitu_model::store::{ParsedEvent, StepScan};
@@ -75,20 +75,21 @@ fn visit_paths(
     for member in members {
         (traces_by_id.entry(member.id).or_default()).push((member.trace, &member.times));
     }
-    for id in list_own_ids(fields, traces) {
-        let entries = traces_by_id.entry(id).or_default();
-        if entries.iter().all(|(trace, _)| *trace != id.fingerprint) {
-            entries.push((id.fingerprint, ALL_TIMES));
-        }
-    }
-    let ids = Vec::from_iter(traces_by_id.keys().copied());
+    let trace_set = HashSet::from_iter(traces.iter().copied());
+    let is_own = |id: &Id| fields.is_root(id.rank) && trace_set.contains(&id.fingerprint);
+    let other_ids = traces_by_id.keys().copied().filter(|id| !is_own(id));
+    let ids = Vec::from_iter(other_ids.chain(list_own_ids(fields, traces)));
     snapshot.visit_events(&ids, window, steps, &|event| {
         let mut paths: Vec<Path<'_>> = Vec::new();
         for logged in event.ids.iter().filter(|logged| logged.is_primary) {
             let entries = traces_by_id.get(&logged.id).into_iter().flatten();
-            let entries =
-                entries.filter(|(_, times)| times.iter().any(|times| times.contains(event.time)));
-            paths.extend(entries.map(|(trace, _)| (*trace, logged)));
+            let own_trace = logged.id.fingerprint;
+            let is_implied = is_own(&logged.id) && entries.clone().all(|it| it.0 != own_trace);
+            let entries = (entries
+                .copied()
+                .chain(is_implied.then_some((own_trace, ALL_TIMES))))
+            .filter(|(_, times)| times.iter().any(|times| times.contains(event.time)));
+            paths.extend(entries.map(|(trace, _)| (trace, logged)));
         }
         paths.sort_by_key(|(trace, _)| *trace);
         match paths.is_empty() {

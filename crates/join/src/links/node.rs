@@ -5,7 +5,7 @@ use super::{Link, LinkContext, LinkReply, LinkRequest, round_to_hours};
 use crate::IdFilter;
 use foldhash::HashSet;
 use insitu_model::links::{LinkSnapshot, Pair};
-use insitu_query::ids::{Id, KEY_RANK, Rank, RankMask};
+use insitu_query::ids::{Id, IdField, KEY_RANK, Rank, RankMask};
 use insitu_query::time::Window;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -52,7 +52,7 @@ pub fn answer_request(
         LinkRequest::Children {
             parents,
             child_ranks,
-        } => find_children(snapshot, context, parents, *child_ranks),
+        } => find_children(snapshot, context, (parents, *child_ranks), true),
     }
 }
 
@@ -113,32 +113,45 @@ pub(super) fn visit_links(
     Ok(constants)
 }
 
-fn find_children(
+/// The reply to [`LinkRequest::Children`]. Without `needs_names`, its [`LinkReply::found_parents`] may lack the IDs of the
+/// key, so that the index gives the links of request IDs without a read of their lines.
+pub fn find_children(
     snapshot: &dyn LinkSnapshot,
     context: LinkContext<'_>,
-    parents: &[Id],
-    child_ranks: RankMask,
+    (parents, child_ranks): (&[Id], RankMask),
+    needs_names: bool,
 ) -> Result<LinkReply, TooManyLinks> {
     let parent_set: HashSet<Id> = parents.iter().copied().collect();
     let candidates = Mutex::new(LinkCollector::new(context, false, LOWEST_ID));
     let found_parents = Mutex::new(BTreeMap::new());
     let pair_times = Mutex::new(None::<Window>);
-    snapshot.visit_linking_events(parents, child_ranks, context.get_pair_window(), &|event| {
-        let pairs = Pair::list_from_ids(
-            context.fields,
-            context.fingerprint_seed,
-            event.ids,
-            event.time,
-        );
+    let add_pairs = |pairs: &mut dyn Iterator<Item = Pair>| {
         let pairs = Vec::from_iter(pairs.filter(|pair| {
             child_ranks >> pair.child.rank & 1 == 1 && parent_set.contains(&pair.parent)
         }));
-        if !pairs.is_empty() {
+        if let Some(all) = (pairs.iter().map(|it| Window::at(it.time))).reduce(Window::unite) {
             candidates.lock().add_pairs(pairs.into_iter());
-            let instant = Window::at(event.time);
             let times = &mut *pair_times.lock();
-            *times = Some(times.map_or(instant, |times| times.unite(instant)));
+            *times = Some(times.map_or(all, |times| times.unite(all)));
         }
+    };
+    let (fields, window) = (context.fields, context.get_pair_window());
+    let request_rank = fields.find_rank(&IdField::Request);
+    let has_all_pairs = !needs_names
+        && request_rank.is_some_and(|rank| child_ranks == 1 << rank)
+        && snapshot.visit_request_pairs(
+            &Vec::from_iter(
+                (parents.iter().filter(|id| Some(id.rank) < request_rank)).map(|id| id.fingerprint),
+            ),
+            window,
+            &|pairs| add_pairs(&mut pairs.iter().copied()),
+        );
+    let read_ranks = if has_all_pairs { 0 } else { child_ranks };
+    snapshot.visit_linking_events(parents, read_ranks, window, &|event| {
+        let seed = context.fingerprint_seed;
+        add_pairs(&mut Pair::list_from_ids(
+            fields, seed, event.ids, event.time,
+        ));
         for logged in
             (event.ids.iter()).filter(|logged| logged.is_primary && parent_set.contains(&logged.id))
         {

@@ -16,17 +16,25 @@ use insitu_query::Resolution;
 use insitu_query::filter::Target;
 use std::sync::Arc;
 
+/// The few events that a trace usually has on one node fit.
+const INITIAL_TRACE_BYTES: usize = 128;
+
+/// The stream, the generation, the service and the journal queue.
+type SourceKey = (u32, u64, u64, u16);
+
 /// Builds one frame.
 pub struct OutlineWriter<'a> {
     spec: &'a OutlineSpec,
     /// Of [`OutlineSpec::field`].
     target: Option<&'a Target>,
     reads_all_evidence: bool,
-    /// By stream, generation, service and journal queue, an index into `source_names`.
-    sources: HashMap<(u32, u64, u64, u16), u32>,
+    /// Indexes into `source_names`.
+    sources: HashMap<SourceKey, u32>,
     /// Each with its stream, generation, service and path.
     source_names: Vec<(u32, u64, String, String)>,
     source_queues: SourceQueues,
+    /// The last key that was looked up in `sources`, and its value.
+    last_source: Option<(SourceKey, u32)>,
     /// By the trace's index in the page.
     traces: HashMap<u32, (Previous, Vec<u8>)>,
     /// With the stream, the position and the ID of the last line, which may be in thousands of traces.
@@ -57,6 +65,7 @@ impl<'a> OutlineWriter<'a> {
             sources: HashMap::default(),
             source_names: Vec::new(),
             source_queues: Vec::new(),
+            last_source: None,
             traces: HashMap::default(),
             last_facts: None,
         }
@@ -92,7 +101,8 @@ impl<'a> OutlineWriter<'a> {
             (SHOWS_PROGRESS, facts.shows_progress),
             (HAS_SERVER_ERROR_STATUS, facts.has_server_error_status),
         ];
-        let (previous, bytes) = self.traces.entry(trace).or_default();
+        let (previous, bytes) = (self.traces.entry(trace))
+            .or_insert_with(|| (Previous::default(), Vec::with_capacity(INITIAL_TRACE_BYTES)));
         let spans = [event.span, event.parent];
         let packed = PackedEvent {
             source,
@@ -163,12 +173,17 @@ impl<'a> OutlineWriter<'a> {
         let dating = (event.resolution.get_request_timing()).map_or(0, |it| it.get_dating() as u16);
         let queue = event.resolution.get_queue_bits() | dating << DATING_SHIFT;
         let key = (event.stream, event.generation, event.service, queue);
-        *self.sources.entry(key).or_insert_with(|| {
+        if let Some((_, index)) = self.last_source.filter(|last| last.0 == key) {
+            return index;
+        }
+        let index = *self.sources.entry(key).or_insert_with(|| {
             let (service, path) = (line.content.get_service(), line.content.get_path());
             (self.source_names).push((event.stream, event.generation, service.into(), path.into()));
             self.source_queues.push(queue);
             self.source_names.len() as u32 - 1
-        })
+        });
+        self.last_source = Some((key, index));
+        index
     }
 
     pub fn finish(self) -> Vec<u8> {

@@ -95,11 +95,11 @@ impl ScanReader {
 }
 
 /// The bytes that this thread has made the kernel read from a disk or a network file system.
-fn measure_input_bytes() -> io::Result<u64> {
+pub(super) fn measure_input_bytes() -> io::Result<u64> {
     Ok(getrusage(UsageWho::RUSAGE_THREAD)?.block_reads() as u64 * BLOCK_LENGTH)
 }
 
-fn evict_pages(file: &File, range: Range<u64>) -> io::Result<()> {
+pub(super) fn evict_pages(file: &File, range: Range<u64>) -> io::Result<()> {
     let start = range.start - range.start % rustix::param::page_size() as u64;
     if let Some(length) = NonZeroU64::new(range.end - start) {
         fadvise(file, start, Some(length), Advice::DontNeed)?;

@@ -12,8 +12,10 @@ static AMBIGUOUS_QUANTITY: LazyLock<Regex> = LazyLock::new(|| {
 
 /// The duration that `event` states, or 0, with a decimal comma and with a grouping one. `None` if it has no such comma.
 pub fn find_duration_readings(event: &Event<'_>) -> Option<[Micros; 2]> {
-    let is_ambiguous =
-        |field: Field<'_>| field.value.contains(&b',') && AMBIGUOUS_QUANTITY.is_match(field.value);
+    let is_ambiguous = |Field { value, .. }: Field<'_>| {
+        let precedes_digit = |index: usize| value.get(index + 1).is_some_and(u8::is_ascii_digit);
+        memchr::memchr_iter(b',', value).any(precedes_digit) && AMBIGUOUS_QUANTITY.is_match(value)
+    };
     event.fields().any(is_ambiguous).then(|| {
         ["${1}${2}.${3}", "${1}${2}${3}"].map(|replacement| {
             let rewrite = |text| AMBIGUOUS_QUANTITY.replace_all(text, replacement.as_bytes());

@@ -42,6 +42,17 @@ const STEMS: [&str; 27] = [
     "totaltime",
 ];
 
+/// By the first letter of the [`STEMS`], a bit for each second letter.
+const STEM_STARTS: [u32; 26] = {
+    let (mut starts, mut index) = ([0; 26], 0);
+    while index < STEMS.len() {
+        let stem = STEMS[index].as_bytes();
+        starts[(stem[0] - b'a') as usize] |= 1 << (stem[1] - b'a');
+        index += 1;
+    }
+    starts
+};
+
 /// Rust's `tracing` closes a span with these two parts of its duration.
 const SPAN_TIME_NAMES: [&[u8]; 2] = [b"time.busy", b"time.idle"];
 
@@ -176,7 +187,8 @@ fn read_field(name: &[u8], value: &[u8]) -> Option<Micros> {
     let mut letters =
         (name.iter().filter(|byte| byte.is_ascii_alphanumeric())).map(u8::to_ascii_lowercase);
     let start = [letters.next()?, letters.next()?];
-    STEMS.iter().find(|stem| stem.as_bytes()[..2] == start)?;
+    let second_letters = STEM_STARTS.get(usize::from(start[0].wrapping_sub(b'a')))?;
+    (second_letters.checked_shr(start[1].wrapping_sub(b'a').into())? & 1 == 1).then_some(())?;
     let mut buffer = [0; MAX_NAME_BYTES];
     let mut length = 0;
     for byte in name.iter().filter(|byte| byte.is_ascii_alphanumeric()) {

@@ -249,6 +249,38 @@ impl<'a> Fleet<'a> {
         reply
     }
 
+    /// Like [`Self::run_round`], for a caller that needs no names.
+    fn run_unnamed_round(&self, request: &LinkRequest) -> LinkReply {
+        let LinkRequest::Children {
+            parents,
+            child_ranks,
+        } = request
+        else {
+            return self.run_round(request);
+        };
+        let mut reply = LinkReply::default();
+        for snapshot in &self.snapshots {
+            if request.is_for_node(snapshot.get_id_presence(self.context.get_pair_window())) {
+                let children = (&parents[..], *child_ranks);
+                reply.merge(find_children(&**snapshot, self.context, children, false).unwrap());
+            }
+        }
+        reply
+    }
+
+    fn find_members(&self, traces: &[u64], needs_names: bool) -> Vec<Member> {
+        let known_graph = LinkGraph::default();
+        let fields = self.context.fields;
+        let mut search = MemberSearch::new(fields, traces, self.get_presence(), &known_graph);
+        while let Some(request) = search.take_request() {
+            search.add_reply(match needs_names {
+                true => self.run_round(&request),
+                false => self.run_unnamed_round(&request),
+            });
+        }
+        search.finish().0
+    }
+
     /// The trace and the time of each resolved tuple of `filter`, sorted.
     fn list_tuples(&self, filter: &str) -> Vec<(u64, Micros)> {
         let steps = [StepScan {
@@ -292,13 +324,7 @@ impl<'a> Fleet<'a> {
 
     /// The trace and the time of each fetched line of `traces`, sorted.
     fn list_lines(&self, traces: &[u64]) -> Vec<(u64, Micros)> {
-        let known_graph = LinkGraph::default();
-        let fields = self.context.fields;
-        let mut search = MemberSearch::new(fields, traces, self.get_presence(), &known_graph);
-        while let Some(request) = search.take_request() {
-            search.add_reply(self.run_round(&request));
-        }
-        let members = search.finish().0;
+        let (fields, members) = (self.context.fields, self.find_members(traces, true));
         let lines = Mutex::new(Vec::new());
         for snapshot in &self.snapshots {
             let add_line: VisitParsedLine<'_> = &|trace, line, _| {
@@ -384,6 +410,10 @@ fn check_query(
             fleet.list_lines(&traces) == expected_lines,
             "lines of {case}"
         );
+        assert!(
+            fleet.find_members(&traces, false) == fleet.find_members(&traces, true),
+            "members of {case}"
+        );
         assert!(fleet.list_tuples("handled") == expected, "tuples of {case}");
     }
 }
@@ -451,6 +481,8 @@ fn request_ids_link_without_a_scan() {
         (tuples.len() as u64, traces.len() as u64),
         (2 * REQUEST_COUNT, REQUEST_COUNT)
     );
+    let members = fleet.find_members(&Vec::from_iter(traces), false);
+    assert_eq!(members.len() as u64, REQUEST_COUNT);
     assert_eq!(work.log_bytes_read.load(Relaxed), opening_bytes);
 
     assert_eq!(fleet.list_lines(&[tuples[0].0]), tuples[..2]);

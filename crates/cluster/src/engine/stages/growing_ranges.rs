@@ -8,7 +8,7 @@ use super::graph::{is_cheaper_than_graph, join_sample};
 use super::joins::{JoinPage, join_selections};
 use super::selections::{Selections, select_again};
 use super::tuple_budget::select_within_budget;
-use crate::engine::broad::WindowEnd;
+use crate::engine::broad::{Volume, WindowEnd};
 use crate::engine::manifest::Manifest;
 use crate::engine::pass::{Context, Pass};
 use crate::engine::plan::{Decision, Stage};
@@ -140,13 +140,15 @@ pub(super) fn record_whole_duration(
     duration: Duration,
     share: f64,
 ) {
+    let mut early_revisions = pass.context.early_revisions.lock();
+    let duration = early_revisions.take_join_duration(duration, share);
     let reads_spans = pass.session.leaf.statement.outlines.covers_all_matches();
     let fixed_duration = match part.links.set.is_some() && !reads_spans {
         true => MAX_FIXED_LINK_DURATION.min(duration.mul_f64(FIXED_LINK_SHARE)),
         false => Duration::ZERO,
     };
     let whole_duration = fixed_duration + (duration - fixed_duration).div_f64(share);
-    pass.context.early_revisions.lock().whole_join_duration = Some(whole_duration);
+    early_revisions.whole_join_duration = Some(whole_duration);
 }
 
 /// Joins the `counted` tuples of the first round, or as long an end of their window as the limits allow. With
@@ -173,9 +175,7 @@ pub(super) async fn join_longest_range(
     };
     let mut finished: Option<Attempt> = None;
     let failed = loop {
-        let whole_duration = context.early_revisions.lock().whole_join_duration;
-        let fitting_count =
-            whole_duration.map_or(0, |it| count_fitting_ranges(context, ranges, it));
+        let fitting_count = count_fitting_ranges(pass, &volume, ranges);
         if let Some(last) = finished.take_if(|_| context.is_due() && fitting_count == 0) {
             return Some(last.accept(pass, Some(GapReason::Deadline)));
         }
@@ -260,14 +260,25 @@ pub(super) async fn join_longest_range(
     Some(failed.accept(pass, limit))
 }
 
-/// How many of `ranges` and the whole window are expected to fit the remaining time, if the latter takes `whole_duration`.
-fn count_fitting_ranges(
-    context: &Context<'_>,
-    ranges: &[WindowEnd],
-    whole_duration: Duration,
-) -> usize {
+/// How many of `ranges` and the whole window are expected to fit the remaining time, up to the first that exceeds the
+/// budget for outlines.
+fn count_fitting_ranges(pass: &Pass<'_>, volume: &Volume, ranges: &[WindowEnd]) -> usize {
+    let (context, estimates) = (pass.context, *pass.context.early_revisions.lock());
+    let Some(mut whole_duration) = estimates.whole_join_duration else {
+        return 0;
+    };
+    if volume.reads_spans && !volume.has_many_tuples() && !context.is_due() {
+        whole_duration = Duration::ZERO;
+    }
     let max_duration = (context.get_remaining_time() / TIME_SAFETY_FACTOR).max(LATE_ROUND_TIMEOUT);
-    let shares = ranges.iter().map(|range| range.share).chain([1.0]);
+    let max_count = (pass.session.resources.config.limits.borrow()).max_span_traces as f64;
+    let needed_count =
+        ranges.partition_point(|it| it.share * estimates.whole_candidate_count <= max_count) + 1;
+    let shares = ranges
+        .iter()
+        .map(|range| range.share)
+        .chain([1.0])
+        .take(needed_count);
     (shares.take_while(|&share| whole_duration.mul_f64(share) <= max_duration)).count()
 }
 

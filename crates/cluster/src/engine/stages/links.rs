@@ -483,13 +483,18 @@ async fn gather_links<const IS_FOR_FETCH: bool>(
         let targets = Vec::from_iter(nodes.map(|entry| (entry.0, ())));
         let link_set = held_links.map(|held| held.0);
         let request = request.clone();
-        let operator = FindLinks::<IS_FOR_FETCH> {
+        let mut operator = FindLinks::<IS_FOR_FETCH> {
             request,
             window,
             link_set,
             has_fallback: !IS_FOR_FETCH || max_bytes.is_some(),
             max_bytes,
+            packed_parents: None,
         };
+        // Only the rounds for outlines have a limit of their own, and those show no timeline.
+        if IS_FOR_FETCH && max_bytes.is_some() {
+            operator.omit_names(pass.manifest.get_feature_level());
+        }
         let reply = pass.gather(operator, targets).await;
         if link_set.is_some() || !needs_held_links(pass) {
             break reply;

@@ -64,6 +64,21 @@ impl Members {
         targets.map(select_members).collect()
     }
 
+    /// The members of each of `pages`, which have no trace in common.
+    pub fn split_by_page(self, pages: &[&[u64]]) -> Vec<Members> {
+        let indexed = pages.iter().enumerate();
+        let indexes = HashMap::from_iter(
+            indexed.flat_map(|(index, traces)| traces.iter().map(move |&trace| (trace, index))),
+        );
+        let mut parts = Vec::from_iter(pages.iter().map(|_| Members::default()));
+        for member in self.members {
+            if let Some(&index) = indexes.get(&member.trace) {
+                parts[index].members.push(member);
+            }
+        }
+        parts
+    }
+
     /// The length of the longest prefix of `traces` with at most `max_count` members, which is at least 1.
     pub fn count_fitting_traces(&self, traces: &[u64], max_count: usize) -> usize {
         if self.members.len() <= max_count {

@@ -238,6 +238,7 @@ impl Pass<'_> {
             link_set: None,
             has_fallback: false,
             max_bytes: None,
+            packed_parents: None,
         })
     }
 }

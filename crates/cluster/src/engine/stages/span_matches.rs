@@ -20,6 +20,7 @@ use insitu_protocol::runtime::run_until;
 use insitu_query::Micros;
 use insitu_query::time::Window;
 use std::cmp::Reverse;
+use tokio::time::Instant;
 
 /// Fewer candidates take no more memory than the winners of any join.
 const MAX_UNRESERVED_CANDIDATES: u64 = 50_000;
@@ -49,7 +50,12 @@ pub(super) async fn join_with_spans(
         let evidence = describe_evidence(&pass.manifest);
         let result = match list_all_candidates(pass, selections, &mut page).await {
             Ok(Some(over_budget)) => return Err(over_budget),
-            Ok(None) => decide_candidates(pass, selections, &mut page, &evidence).await,
+            Ok(None) => {
+                let (count, started) = (page.result.winners.len(), Instant::now());
+                let result = decide_candidates(pass, selections, &mut page, &evidence).await;
+                pass.context.early_revisions.lock().last_outlines = (count, started.elapsed());
+                result
+            }
             Err(reason) => Err(reason),
         };
         match result {

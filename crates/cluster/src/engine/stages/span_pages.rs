@@ -28,10 +28,14 @@ const PAGE_BYTES: u64 = 8 << 20;
 const FIRST_TRACE_BYTES: u64 = 2 << 20;
 const FURTHER_TRACE_BYTES: u64 = 16 << 10;
 const MAX_PAGE_TRACES: usize = 16_000;
-/// Each owner has every node read at once.
-const MAX_OWNERS: usize = 16;
+/// Each owner has every node read at once. After each round, all nodes wait for the last owner and for the next links.
+const MAX_OWNERS: usize = 64;
+/// The results of one round take about 100 bytes for each trace on the coordinator.
+const MAX_ROUND_TRACES: usize = 256_000;
 /// The remaining time does not shorten a round below this, since each round has a fixed cost.
 const MIN_TIMED_TRACES: usize = 500;
+/// The first round of a query, whose speed is unknown.
+const MAX_UNTIMED_TRACES: usize = 32_000;
 /// The linked IDs of one round, which take about 300 bytes each on the coordinator.
 const MAX_ROUND_MEMBERS: usize = 1 << 17;
 /// A round whose encoded links exceed this is repeated with fewer traces. It holds 1.5 times [`MAX_ROUND_MEMBERS`].
@@ -50,8 +54,6 @@ pub(super) struct SpanPages<'a> {
     page_length: usize,
     /// The traces whose linked IDs are expected to fit a round.
     max_round_length: usize,
-    /// In the last round.
-    seconds_per_trace: Option<f64>,
     /// See [`ReadSpans::reads_all_evidence`].
     reads_all_evidence: bool,
     /// See [`crate::leaf::Senders::may_skip_lost_nodes`].
@@ -74,8 +76,7 @@ impl<'a> SpanPages<'a> {
             graph,
             weight,
             page_length: FIRST_PAGE_TRACES.div_ceil(pass.get_page_divisor()),
-            max_round_length: MAX_OWNERS * MAX_PAGE_TRACES,
-            seconds_per_trace: None,
+            max_round_length: MAX_ROUND_TRACES,
             reads_all_evidence: false,
             may_skip_lost_nodes: false,
         }
@@ -93,7 +94,8 @@ impl<'a> SpanPages<'a> {
     /// expected to take at most half of the remaining time.
     pub fn get_round_length(&self, pass: &Pass<'_>, trace_count: usize) -> usize {
         let max_seconds = pass.context.get_remaining_time().as_secs_f64() / 2.0;
-        let timely_length = (self.seconds_per_trace).map_or(usize::MAX, |seconds| {
+        let seconds_per_trace = pass.context.early_revisions.lock().seconds_per_outline;
+        let timely_length = seconds_per_trace.map_or(MAX_UNTIMED_TRACES, |seconds| {
             ((max_seconds / seconds) as usize).max(MIN_TIMED_TRACES)
         });
         (self.choose_owner_count(pass, trace_count) * self.page_length)
@@ -132,8 +134,9 @@ impl<'a> SpanPages<'a> {
         // Two reads of over half of the traces cost more than one read with all evidence.
         self.reads_all_evidence = was_reading_all || undecided.len() * 2 > results.traces.len();
         if !results.traces.is_empty() && !started.elapsed().is_zero() {
-            self.seconds_per_trace =
-                Some(started.elapsed().as_secs_f64() / results.traces.len() as f64);
+            let trace_count = results.traces.len().max(MIN_TIMED_TRACES);
+            pass.context.early_revisions.lock().seconds_per_outline =
+                Some(started.elapsed().as_secs_f64() / trace_count as f64);
         }
         Ok(results)
     }
@@ -144,8 +147,8 @@ impl<'a> SpanPages<'a> {
         pass: &mut Pass<'_>,
         traces: impl ExactSizeIterator<Item = u64>,
     ) -> Result<OutlineResults, GapReason> {
-        let owner_count = self.choose_owner_count(pass, traces.len());
         let length = self.get_round_length(pass, traces.len());
+        let owner_count = self.choose_owner_count(pass, length);
         let mut traces = Vec::from_iter(traces.take(length));
         let Some(members) = self.find_members(pass, &mut traces, owner_count).await else {
             return Ok(OutlineResults {
@@ -160,7 +163,7 @@ impl<'a> SpanPages<'a> {
                     .await?,
             ],
             _ => {
-                self.run_on_owners::<IS_AFTER_COUNT>(pass, &pages, &members)
+                self.run_on_owners::<IS_AFTER_COUNT>(pass, &pages, members)
                     .await?
             }
         };
@@ -203,7 +206,7 @@ impl<'a> SpanPages<'a> {
         // Several nodes may send each link, so their bytes can exceed the limit although the members fit.
         self.max_round_length = (self.max_round_length * 5).div_ceil(4);
         self.max_round_length =
-            (self.max_round_length.min(fitting_length)).clamp(1, MAX_OWNERS * MAX_PAGE_TRACES);
+            (self.max_round_length.min(fitting_length)).clamp(1, MAX_ROUND_TRACES);
         traces.truncate(members.count_fitting_traces(traces, max_count));
         Some(members)
     }
@@ -253,9 +256,11 @@ impl<'a> SpanPages<'a> {
         &self,
         pass: &mut Pass<'_>,
         pages: &[&[u64]],
-        members: &Members,
+        members: Members,
     ) -> Result<Vec<EvaluatedPage>, GapReason> {
-        let build_operator = |(traces, index): (&&[u64], u32)| {
+        let mut senders = pass.build_senders(Members::default().list_arguments(pass, &[]));
+        senders.may_skip_lost_nodes = self.may_skip_lost_nodes;
+        let build_operator = |((traces, members), index): ((&&[u64], Members), u32)| {
             let mut senders = pass.build_senders(members.list_arguments(pass, traces));
             senders.may_skip_lost_nodes = self.may_skip_lost_nodes;
             share_arguments(&mut senders.targets, pass.manifest.get_feature_level());
@@ -265,9 +270,8 @@ impl<'a> SpanPages<'a> {
                 page: self.build_page(pass, index),
             }
         };
-        let operators = Vec::from_iter(pages.iter().zip(0..).map(build_operator));
-        let mut senders = pass.build_senders(members.list_arguments(pass, &[]));
-        senders.may_skip_lost_nodes = self.may_skip_lost_nodes;
+        let parts = pages.iter().zip(members.split_by_page(pages));
+        let operators = Vec::from_iter(parts.zip(0..).map(build_operator));
         let placement = pass.place_owners(pages.len() as u32, None);
         match pass
             .gather_from_owners(operators, &senders, &placement)

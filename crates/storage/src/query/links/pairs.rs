@@ -15,12 +15,21 @@ use insitu_query::ids::{Id, IdField, IdFields, IdKinds, KEY_RANK, Rank, RankMask
 use insitu_query::time::Window;
 use std::ops::ControlFlow;
 
+/// The fingerprints of the pairs that a search is for.
+#[derive(Clone, Copy)]
+pub enum PairFilter<'a> {
+    /// `None` stands for any.
+    Children(Option<&'a [u64]>),
+    Parents(&'a [u64]),
+}
+
 struct PairSearch<'a> {
     snapshot: &'a NodeSnapshot,
     fields: &'a IdFields,
     primary_ranks: PrimaryRanks,
     rank: Rank,
     children: Option<FingerprintSet>,
+    parents: Option<FingerprintSet>,
     window: Window,
     visit: &'a (dyn Fn(&[Pair]) + Sync),
 }
@@ -30,10 +39,14 @@ impl NodeSnapshot {
     pub fn find_pairs(
         &self,
         rank: Rank,
-        children: Option<&[u64]>,
+        filter: PairFilter<'_>,
         window: Window,
         visit: &(dyn Fn(&[Pair]) + Sync),
     ) {
+        let (children, parents) = match filter {
+            PairFilter::Children(children) => (children, None),
+            PairFilter::Parents(parents) => (None, Some(parents)),
+        };
         let fields = &self.get_fields().ids;
         let search = PairSearch {
             snapshot: self,
@@ -41,13 +54,14 @@ impl NodeSnapshot {
             primary_ranks: PrimaryRanks::new(fields),
             rank,
             children: children.map(FingerprintSet::new),
+            parents: parents.map(FingerprintSet::new),
             window,
             visit,
         };
         let kinds = match fields.get_field(rank).filter(|_| fields.has_trace_key()) {
             Some(IdField::Request) => {
                 let lookup = IdLookup {
-                    fingerprints: children,
+                    fingerprints: children.or(parents),
                     kinds: IdKinds::PAIRED_REQUEST,
                     window,
                 };
@@ -152,8 +166,9 @@ fn get_rank_presence(fields: &IdFields, rank: Rank, kinds: IdKinds) -> (bool, bo
 }
 
 impl PairSearch<'_> {
-    fn is_child(&self, fingerprint: u64) -> bool {
-        (self.children.as_ref()).is_none_or(|children| children.contains(fingerprint))
+    fn is_selected(&self, parent: u64, child: u64) -> bool {
+        (self.children.as_ref()).is_none_or(|children| children.contains(child))
+            && (self.parents.as_ref()).is_none_or(|parents| parents.contains(parent))
     }
 
     fn search_blocks(&self, group: &BlockGroup<'_>) -> ControlFlow<()> {
@@ -183,7 +198,7 @@ impl PairSearch<'_> {
     ) -> Result<()> {
         pairs.clear();
         let mut add_pair = |row: &PairRow| {
-            if self.is_child(row.request) && self.window.contains(row.time) {
+            if self.is_selected(row.trace, row.request) && self.window.contains(row.time) {
                 pairs.push(Pair {
                     child: Id {
                         rank: self.rank,
@@ -197,7 +212,12 @@ impl PairSearch<'_> {
                 });
             }
         };
-        match self.snapshot.load_id_rows(group, block)? {
+        // The cached rows find a pair only by its child.
+        let rows = match self.parents {
+            Some(_) => None,
+            None => self.snapshot.load_id_rows(group, block)?,
+        };
+        match rows {
             Some((rows, keys)) => rows.list_pairs(keys).for_each(add_pair),
             None => {
                 let work = &self.snapshot.work;
@@ -211,9 +231,9 @@ impl PairSearch<'_> {
 
     fn scan(&self, task: &ScanTask<'_>) -> ControlFlow<()> {
         let is_needed = |row: &RowIds| {
-            let [_, request] = row.fingerprints;
+            let [trace, request] = row.fingerprints;
             row.kinds.has_any(IdKinds::SEVERAL_TRACES)
-                || row.kinds.has_any(IdKinds::PAIRED_REQUEST) && self.is_child(request)
+                || row.kinds.has_any(IdKinds::PAIRED_REQUEST) && self.is_selected(trace, request)
         };
         self.snapshot
             .scan_candidates(task, &TailFilter::Rows(&is_needed), |located| {
@@ -231,8 +251,10 @@ impl PairSearch<'_> {
         let seed = self.snapshot.shared.fingerprint_seed;
         let ids = self.fields.list_ids(seed, located.event, file.get_fields());
         let pairs = Pair::list_from_ids(self.fields, seed, &ids, located.locator.time);
-        let is_selected =
-            |pair: &Pair| pair.child.rank == self.rank && self.is_child(pair.child.fingerprint);
+        let is_selected = |pair: &Pair| {
+            pair.child.rank == self.rank
+                && self.is_selected(pair.parent.fingerprint, pair.child.fingerprint)
+        };
         let pairs = Vec::from_iter(pairs.filter(is_selected));
         if !pairs.is_empty() {
             (self.visit)(&pairs);
