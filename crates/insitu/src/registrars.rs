@@ -59,12 +59,16 @@ pub async fn set_registry(
     let mut removed_pools =
         BTreeSet::from_iter(members.filter_map(|it| Some(&it.enrolment.as_ref()?.pool)));
     removed_pools.retain(|name| !pools.contains_key(*name));
-    for name in removed_pools {
+    for name in &removed_pools {
         eprintln!(
             "warning: pool {name:?} is not in the file, and has members; their certificates are not renewed, so replace those machines"
         );
     }
-    registry.pools = pools;
+    // Until the removal is published, the pool can get further members.
+    registry.set_pools(pools, |name| {
+        removed_pools.iter().any(|it| *it == name)
+            || (roster.as_ref()).is_none_or(|it| it.inventory.find_pool(name).is_some())
+    });
     inventory.registry = Some(Arc::new(registry));
     Ok(())
 }

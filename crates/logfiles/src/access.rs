@@ -1,8 +1,10 @@
 //! Access groups: which of them a file needs, and the part of a listing that a limited user may see.
 
+mod backup;
 mod history;
 mod removed_content;
 
+pub(crate) use backup::GroupBackup;
 pub(crate) use history::{Doubts, GroupHistory, PathDoubts};
 pub(crate) use removed_content::{ContentMatch, RemovedContents};
 

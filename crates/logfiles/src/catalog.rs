@@ -1,6 +1,6 @@
 //! Keeps the state between listings, and lets one thread list at a time.
 
-use crate::access::{Access, GroupConfig, GroupSet};
+use crate::access::{Access, GroupBackup, GroupConfig, GroupSet};
 use crate::baseline::{Baseline, Counts, Watches};
 use crate::binary::Loss;
 use crate::cache::Cache;
@@ -14,7 +14,7 @@ use crate::identity::{Repetition, SourceRules};
 use crate::mounts::{MountGuard, Mounts};
 use crate::observe::{CONSISTENCY_TIMEOUT, FileObserver};
 use crate::pattern::{Pattern, SourcePaths};
-use crate::reconcile::{CatalogState, ReaderContext, reconcile_observation};
+use crate::reconcile::{CatalogState, ReaderContext, list_identities, reconcile_observation};
 use crate::sharing::AppearanceTimes;
 use crate::stamp::Stamp;
 use crate::stored_state::StoredState;
@@ -100,6 +100,8 @@ pub(crate) struct SharedCatalog {
     is_superseded: Mutex<bool>,
     /// The `access_version` of the last state that was written, or whose write has failed.
     saved_access_version: AtomicU64,
+    /// It only grows. A successor shares it, since one may arrive during a reload.
+    group_backups: Arc<Mutex<Vec<Arc<GroupBackup>>>>,
 }
 
 #[derive(Default)]
@@ -113,6 +115,8 @@ struct Latest {
     is_local: bool,
     /// The listing that may replace `state`.
     running: Option<RunningListing>,
+    /// How many of [`SharedCatalog::group_backups`] `state` includes.
+    applied_backup_count: usize,
 }
 
 #[derive(Clone)]
@@ -207,17 +211,20 @@ impl Catalog {
         ));
         // The sources may have changed, or a copy of the state may be missing.
         cache.mark_dirty();
+        let mut applied_backup_count = 0;
         let stored_state = match predecessor {
             Some(predecessor) => {
                 *predecessor.is_superseded.lock() = true;
-                let state = Latest::get_state(predecessor.latest.lock());
-                StoredState::copy_from(&state)
+                let latest = predecessor.latest.lock();
+                applied_backup_count = latest.applied_backup_count;
+                StoredState::copy_from(&Latest::get_state(latest))
             }
             None => StoredState::load(&cache)?,
         };
         Ok(Catalog(Arc::new(SharedCatalog {
             latest: Mutex::new(Latest {
                 state: Arc::new(stored_state.restore(&config, &patterns)),
+                applied_backup_count,
                 ..Latest::default()
             }),
             config,
@@ -229,6 +236,7 @@ impl Catalog {
             listing_ended: Condvar::new(),
             is_superseded: Mutex::new(false),
             saved_access_version: AtomicU64::new(0),
+            group_backups: predecessor.map_or_else(Arc::default, |it| it.group_backups.clone()),
         })))
     }
 
@@ -252,6 +260,23 @@ impl Catalog {
     pub fn get_group_config(&self) -> GroupConfig {
         let latest = self.0.latest.lock();
         GroupConfig(latest.state.group_history.get_group_paths().clone())
+    }
+
+    /// What [`Catalog::restore_groups`] needs to give the files of the last listing their groups without the state. It is
+    /// empty if none needs a named group.
+    pub fn encode_group_backup(&self) -> Vec<u8> {
+        if !self.0.latest.lock().state.group_history.has_named_group() {
+            return Vec::new();
+        }
+        let state = Latest::get_state(self.0.latest.lock());
+        let backup = GroupBackup::new(&state.group_history, list_identities(&state.streams));
+        (backup.and_then(|it| postcard::to_vec(&it).ok())).unwrap_or_default()
+    }
+
+    /// Every listing that starts after this call applies `backup`, which can only add groups. It does not block.
+    pub fn restore_groups(&self, backup: &[u8]) {
+        let backup = postcard::from_bytes(backup).ok().map(Arc::new);
+        self.0.group_backups.lock().extend(backup);
     }
 
     /// Gives a deleted file, which had `access` under the `earlier` config, the groups of its `paths` in the present one.
@@ -492,8 +517,10 @@ impl Turn {
         running.thread = Some(ThreadWatch::for_current_thread());
         let (previous, baseline) = (latest.state.clone(), latest.baseline.clone());
         let (previous_listing, previous_start) = (latest.listing.clone(), latest.listing_start);
+        let applied_backup_count = latest.applied_backup_count;
         drop(latest);
         let start = Instant::now();
+        let group_backups = catalog.group_backups.lock()[applied_backup_count..].to_vec();
         let context = ReaderContext {
             cache: catalog.cache.clone(),
             catalog: Arc::downgrade(catalog),
@@ -501,19 +528,28 @@ impl Turn {
         };
         let (sources, watches) = (&catalog.sources, &catalog.watches);
         if let Some((baseline, listing)) = (baseline.as_ref())
-            .filter(|baseline| start - baseline.start < self.max_baseline_age)
+            .filter(|it| start - it.start < self.max_baseline_age && group_backups.is_empty())
             .and_then(|it| {
                 it.list_growth((&previous, &previous_listing), sources, watches, &context)
             })
         {
-            return self.publish_listing(previous, Some(baseline), listing, start);
+            return self.publish_listing(previous, Some(baseline), listing, start, 0);
         }
         let previous = apply_baseline(previous, baseline.as_deref());
         let counts = Counts {
             event_count: watches.count_events(),
             change_count: catalog.cache.get_change_count(),
         };
-        let Some((mut state, mut listing)) = self.list_files(&previous, &context) else {
+        let mut result = self.list_files(&previous, &context);
+        if let Some((mut state, _)) = result.take_if(|_| !group_backups.is_empty()) {
+            for backup in &group_backups {
+                let history = Arc::make_mut(&mut state.group_history);
+                backup.restore_groups(history, list_identities(&state.streams));
+            }
+            state.access_version += 1;
+            result = self.list_files(&state, &context);
+        }
+        let Some((mut state, mut listing)) = result else {
             // The caller lists again, on a thread that it can leave behind.
             catalog.latest.lock().is_local = false;
             return;
@@ -532,7 +568,8 @@ impl Turn {
         let baseline = (state.is_settled && listing.problems.is_empty())
             .then(|| Baseline::new((&state, &listing), (start, counts), watches))
             .flatten();
-        self.publish_listing(Arc::new(state), baseline, Arc::new(listing), start);
+        let (state, listing) = (Arc::new(state), Arc::new(listing));
+        self.publish_listing(state, baseline, listing, start, group_backups.len());
     }
 
     fn publish_listing(
@@ -541,9 +578,11 @@ impl Turn {
         baseline: Option<Baseline>,
         listing: Arc<Listing>,
         start: Instant,
+        new_backup_count: usize,
     ) {
         let mut latest = self.catalog.latest.lock();
         if latest.is_running(&self.guard) {
+            latest.applied_backup_count += new_backup_count;
             (latest.state, latest.listing) = (state, listing);
             latest.baseline = baseline.map(Arc::new);
             latest.listing_start = Some(start);

@@ -54,6 +54,14 @@ pub trait LogStore: Send + Sync {
     /// The same store with only the files that a user of these access groups may read.
     fn limit_to_groups(&self, groups: &[String]) -> Arc<dyn LogStore>;
 
+    /// What [`Self::restore_groups`] needs to give the files of the last snapshot their access groups without the state.
+    fn encode_group_backup(&self) -> Vec<u8> {
+        Vec::new()
+    }
+
+    /// Every later snapshot applies `backup`. It does not block.
+    fn restore_groups(&self, _backup: &[u8]) {}
+
     /// The service of each stream, which its lines have unless they name their own.
     fn list_services(&self) -> BTreeSet<String> {
         BTreeSet::new()

@@ -1,6 +1,7 @@
 //! What a node's peers keep of its logs, so that it learns of their loss after it has lost its own state too.
 
 use crate::tag_struct;
+use bytes::Bytes;
 use insitu_query::Micros;
 use insitu_query::time::Window;
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,8 @@ pub struct LogRecord {
     pub lost_window: Option<Window>,
     /// The newest files that the node knows to have lost.
     pub deleted_files: Vec<RecordedFile>,
+    /// The access groups of its content, in the encoding of its store. Empty if none needs a named group.
+    pub group_backup: Bytes,
 }
 tag_struct!(LogRecord {
     1: state_time,
@@ -27,6 +30,7 @@ tag_struct!(LogRecord {
     4: omitted_since,
     5: lost_window,
     6: deleted_files,
+    7: group_backup,
 });
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -37,6 +37,8 @@ pub enum Hello {
         forward_to: Option<NodeIndex>,
         /// If there are any, a [`ToCaller::Reached`] follows instead for each that answers the receiver.
         nodes: Vec<NodeIndex>,
+        /// A receiver without a session of this query answers with a [`ToCaller::Refusal`]. Release 0.4.0 ignores it.
+        query_id: Option<u64>,
     },
     /// A [`crate::registry::RegistryRequest`].
     Registry(Bytes),
@@ -58,7 +60,8 @@ tag_enum!(Hello {
     3: Pings,
     4: RouteCheck {
         1: forward_to,
-        2: nodes
+        2: nodes,
+        3: query_id
     },
     5: Registry(value),
     20: Lease,

@@ -124,7 +124,7 @@ pub const LATE_JOIN_TIMEOUT: Duration = Duration::from_secs(2);
 pub const PROBE_PERIOD: Duration = from_millis(120);
 
 /// How long a session outlives a link that closed without an end, so that a new relay finds the snapshot. A longer stall
-/// timeout extends it.
+/// timeout extends it, unless the coordinator is known to be dead.
 pub const LINGER_DURATION: Duration = Duration::from_secs(10);
 /// A coordinator calls its nodes this often, which is twice within [`LINGER_DURATION`].
 pub const KEEPALIVE_PERIOD: Duration = Duration::from_secs(4);

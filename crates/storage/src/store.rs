@@ -226,6 +226,14 @@ impl LogStore for Store {
         })
     }
 
+    fn encode_group_backup(&self) -> Vec<u8> {
+        self.shared.catalog.encode_group_backup()
+    }
+
+    fn restore_groups(&self, backup: &[u8]) {
+        self.shared.catalog.restore_groups(backup);
+    }
+
     fn list_services(&self) -> BTreeSet<String> {
         // Without an indexer, only this periodic call records the files between queries, for `deleted_logs`.
         if self.shared.indexer.is_none() && self.groups.is_none() {

@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 /// Follows the revocations, where release 0.2.0 has nothing and ignores what it finds. The indexes of the pending
-/// nodes come after it, and then each node's [`Node::enrolled`], and the [`Registry`].
+/// nodes come after it, and then each node's [`Node::enrolled`], the [`Registry`], and its `removed_pool_settings`.
 const CONTENT_VERSION: u8 = 2;
 
 /// The nodes that should exist. Times are microseconds since the Unix epoch.
@@ -108,6 +108,10 @@ impl SignedInventory {
         let enrolment_times = Vec::from_iter(inventory.nodes.iter().map(|node| node.enrolled));
         let sections = (content, pending_indexes, enrolment_times);
         let bytes = match &inventory.registry {
+            Some(registry) if !registry.removed_pool_settings.is_empty() => {
+                let sections = (sections, registry, &registry.removed_pool_settings);
+                sign_value(Purpose::Inventory, &sections, key)
+            }
             Some(registry) => sign_value(Purpose::Inventory, &(sections, registry), key),
             None => sign_value(Purpose::Inventory, &sections, key),
         };
@@ -133,7 +137,12 @@ impl SignedInventory {
             node.is_pending = pending_indexes.contains(&index);
             node.enrolled = enrolment_times.get(index).copied().flatten();
         }
-        inventory.registry = take_section(&mut rest).map(Arc::new);
+        inventory.registry = take_section(&mut rest).map(|registry| {
+            Arc::new(Registry {
+                removed_pool_settings: take_section(&mut rest).unwrap_or_default(),
+                ..registry
+            })
+        });
         Ok(SignedInventory {
             inventory: Arc::new(inventory),
             revocations,
@@ -190,6 +199,40 @@ mod tests {
     use crate::Authority;
     use crate::credential::{PRIVATE_KEY_TAG, PemBlocks};
     use crate::signature::parse_private_key;
+
+    #[test]
+    fn signed_inventory_keeps_the_settings_of_a_removed_pool_while_it_is_in_use() {
+        let authority = Authority::generate().unwrap();
+        let credential = authority.issue_node_credential("a", i64::MAX).unwrap();
+        let mut registry = Registry::default();
+        for (settings, in_use, expected) in [
+            (Some("first"), false, Some("first")),
+            (None, false, Some("first")),
+            (Some("second"), true, Some("second")),
+            (None, false, Some("second")),
+            (None, true, Some("second")),
+            (None, false, None),
+        ] {
+            let pool = settings.map(|settings| crate::Pool {
+                settings: settings.into(),
+                ..crate::Pool::default()
+            });
+            let pools = BTreeMap::from_iter(pool.map(|pool| ("web".into(), pool)));
+            registry.set_pools(pools, |_| in_use);
+            let inventory = Inventory {
+                registry: Some(Arc::new(registry.clone())),
+                ..Inventory::default()
+            };
+            let signed = authority.sign_inventory(inventory, Revocations::new());
+            let parsed = SignedInventory::parse(signed.as_bytes(), &credential).unwrap();
+            let found = parsed.inventory.find_pool_settings("web");
+            assert_eq!(found.map(String::as_str), expected);
+            assert_eq!(
+                parsed.inventory.find_pool("web").is_some(),
+                settings.is_some()
+            );
+        }
+    }
 
     #[test]
     fn join_time_of_release_0_2_0_is_not_taken_for_the_oldest_log() {

@@ -80,6 +80,7 @@ impl Fleet {
                 former_registrars: convert_names(former),
                 founder_count: 3,
                 pools: [("web".into(), pool)].into(),
+                ..Registry::default()
             })),
             ..Inventory::default()
         };

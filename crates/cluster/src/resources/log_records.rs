@@ -2,8 +2,10 @@
 //!
 //! A node that has lost its state cannot tell a rebuild from a first start, or a restored snapshot from a restart. Its peers
 //! return the last list that its state does not know, and the times of the files that it now lacks are a `deleted` gap.
+//! The list also restores the access groups of the files.
 
 use crate::state_file::{decode_state_file, encode_state_file};
+use bytes::Bytes;
 use insitu_model::store::SnapshotFile;
 use insitu_protocol::{LogRecord, LogRecordReply, LogRecordUpdate, RecordedFile};
 use insitu_query::Micros;
@@ -18,6 +20,8 @@ pub(crate) const FILE_PATH: &str = "files/log-records-v1";
 const MAX_FILE_COUNT: usize = 256;
 /// And the newest deleted ones. The older ones become one time window.
 const MAX_DELETED_FILE_COUNT: usize = 64;
+/// A peer keeps no record with a longer [`LogRecord::group_backup`]. A store's is far below it.
+const MAX_GROUP_BACKUP_BYTES: usize = 4 << 20;
 /// Of the peers that answer, this many get the record.
 const KEEPER_COUNT: usize = 3;
 /// A peer without a pong for this long is replaced as a keeper.
@@ -104,6 +108,7 @@ impl LogRecords {
         &mut self,
         files: &[SnapshotFile],
         deleted_files: &[SnapshotFile],
+        group_backup: Bytes,
         now: Micros,
     ) {
         self.remove_present_files(files);
@@ -131,6 +136,7 @@ impl LogRecords {
             omitted_since,
             lost_window,
             deleted_files,
+            group_backup,
         };
         if self.own_record.as_ref() != Some(&record) || now - record.time >= RENEWAL_PERIOD {
             record.time = now;
@@ -241,17 +247,18 @@ impl LogRecords {
         }
     }
 
-    pub fn accept_reply(&mut self, peer: &str, reply: LogRecordReply, now: Micros) {
+    /// Returns the [`LogRecord::group_backup`] of an earlier record that is new to this node.
+    pub fn accept_reply(
+        &mut self,
+        peer: &str,
+        reply: LogRecordReply,
+        now: Micros,
+    ) -> Option<Bytes> {
         self.replies
             .retain(|_, (time, _)| now - *time < KEEPER_TIMEOUT);
         self.replies.insert(peer.to_owned(), (now, reply.kept_time));
         let records = &mut self.records;
-        let Some(record) = reply
-            .earlier_record
-            .filter(|it| Some(it.time) > records.restored_time)
-        else {
-            return;
-        };
+        let record = (reply.earlier_record).filter(|it| Some(it.time) > records.restored_time)?;
         records.restored_time = Some(record.time);
         records.omitted_since = record.omitted_since;
         if let Some(window) = record.lost_window {
@@ -281,6 +288,7 @@ impl LogRecords {
             records.lost_window = unite_windows(records.lost_window, file.window);
         }
         self.needs_listing = true;
+        Some(record.group_backup)
     }
 
     /// `enrolled` is that of `peer` in the inventory.
@@ -308,6 +316,7 @@ impl LogRecords {
         let new_record = update.record.filter(|record| {
             record.files.len() <= MAX_FILE_COUNT
                 && record.deleted_files.len() <= MAX_DELETED_FILE_COUNT
+                && record.group_backup.len() <= MAX_GROUP_BACKUP_BYTES
         });
         let record = (earlier_record.clone().or(new_record)).or(kept.filter(is_current));
         let kept_time = record.as_ref().map(|record| record.time);

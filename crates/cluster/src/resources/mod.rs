@@ -281,7 +281,8 @@ impl Resources {
         if let Some(records) = &self.log_records {
             let snapshot = self.store.open_unchecked_snapshot(Arc::default()).0;
             let (files, deleted_files) = (snapshot.list_files(), snapshot.list_deleted_files());
-            (records.lock()).set_files(&files, &deleted_files, self.runtime.get_time());
+            let (groups, now) = (self.store.encode_group_backup(), self.runtime.get_time());
+            (records.lock()).set_files(&files, &deleted_files, groups.into(), now);
         }
     }
 

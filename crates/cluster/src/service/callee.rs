@@ -5,6 +5,7 @@ use super::deliveries::deliver_lines;
 use super::incomplete_nodes::describe_incomplete_nodes;
 use super::local_call::{LocalEvent, run_call_with_early_frames};
 use super::query_age::{confirm_start, receive_answer};
+use super::route_checks::has_query_ended;
 use crate::fanout::{RelayKind, Tree, merge_updates};
 use crate::liveness::Contact;
 use crate::operators::{decode_task, is_pulled};
@@ -14,11 +15,14 @@ use crate::session::table::Attachment;
 use crate::session::{Refusal, Session, VerifiedQuery};
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::join;
 use futures::stream::{BoxStream, Fuse};
 use insitu_model::coverage::GapReason;
 use insitu_protocol::engine_threads::poll_on_engine_thread;
 use insitu_protocol::runtime::{run_until, to_duration};
-use insitu_protocol::timeouts::{ABANDONED_OWNER_TIMEOUT, LINGER_DURATION, MAX_HEDGE_DELAY};
+use insitu_protocol::timeouts::{
+    ABANDONED_OWNER_TIMEOUT, KEEPALIVE_PERIOD, LINGER_DURATION, MAX_HEDGE_DELAY,
+};
 use insitu_protocol::{
     Block, Call, Frame, Hello, NodeIndex, Open, Start, ToCallee, ToCaller, Wire, WireError,
     WireWriter,
@@ -204,6 +208,7 @@ async fn serve_session(
     if has_replied && !session.ended.is_cancelled() {
         session.sessions.mark_used(&session);
         let linger = sleep(get_linger_duration(&session));
+        let linger = run_until(linger, wait_for_dead_coordinator(&session));
         run_until(session.ended.cancelled(), linger).await;
     }
 }
@@ -214,6 +219,24 @@ fn get_linger_duration(session: &Session) -> Duration {
     let options = &session.get_request().options;
     let deadline = (options.limit).map_or(Duration::MAX, |_| to_duration(options.timeout));
     (session.stall_timeout.min(deadline) + MAX_HEDGE_DELAY).max(LINGER_DURATION)
+}
+
+/// Returns after [`LINGER_DURATION`] at the earliest, once the coordinator is known not to run the query.
+async fn wait_for_dead_coordinator(session: &Session) {
+    if get_linger_duration(session) == LINGER_DURATION {
+        return std::future::pending().await;
+    }
+    let (coordinator, query_id) = (session.start.parameters.coordinator, session.query.id);
+    let check_periodically = async {
+        sleep(KEEPALIVE_PERIOD).await;
+        loop {
+            sleep(KEEPALIVE_PERIOD).await;
+            if has_query_ended(&session.resources, coordinator, query_id).await {
+                break;
+            }
+        }
+    };
+    join(sleep(LINGER_DURATION), check_periodically).await;
 }
 
 struct Callee<'a> {

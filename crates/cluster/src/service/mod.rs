@@ -157,7 +157,21 @@ async fn serve_channel(agent: Agent, Incoming { peer, channel }: Incoming) {
         }
         (Peer::Node(name), Ok(Hello::Pings)) => pings::answer_pings(resources, name, wire).await,
         (Peer::Node(name), Ok(Hello::Lease)) => resources.leases.answer_polls(name, wire).await,
-        (Peer::Node(_), Ok(Hello::RouteCheck { forward_to, nodes })) => {
+        (
+            Peer::Node(_),
+            Ok(Hello::RouteCheck {
+                query_id: Some(id), ..
+            }),
+        ) if !agent.sessions.has_session(id) => {
+            let refusal = ToCaller::Refusal(GapReason::Unreachable);
+            wire.writer.send(&refusal).await.ok();
+        }
+        (
+            Peer::Node(_),
+            Ok(Hello::RouteCheck {
+                forward_to, nodes, ..
+            }),
+        ) => {
             route_checks::answer_route_check(resources, forward_to, nodes, wire).await;
         }
         (

@@ -483,7 +483,9 @@ async fn exchange_ping<'a>(
     }
     if let Some((records, reply)) = log_records.zip(pong.gossip.log_record_reply.take()) {
         let mut records = records.lock();
-        records.accept_reply(name, reply, received.time);
+        if let Some(backup) = records.accept_reply(name, reply, received.time) {
+            resources.store.restore_groups(&backup);
+        }
         if records.needs_listing {
             resources.earlier_record_received.notify_one();
         }

@@ -249,6 +249,10 @@ impl Sessions {
         self.table.lock().entries.get_mut(&query_id)?.attach()
     }
 
+    pub fn has_session(&self, query_id: u64) -> bool {
+        self.table.lock().entries.contains_key(&query_id)
+    }
+
     pub fn has_seen_query(&self, verified: &super::VerifiedQuery) -> bool {
         let key = (verified.expiry, verified.query.id);
         self.table.lock().used_queries.contains(&verified.user, key)

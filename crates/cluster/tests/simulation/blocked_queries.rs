@@ -44,6 +44,27 @@ fn query_with_revisions_is_freed_10_s_after_its_coordinator_dies() {
     });
 }
 
+#[test]
+fn long_stall_timeout_does_not_keep_the_query_of_a_dead_or_restarted_coordinator() {
+    for restarts in [false, true] {
+        simulate(async {
+            let fleet = Fleet::start(1, 70, 100).await;
+            fleet.slow_down_scans(20, Duration::from_secs(2));
+            let mut request = with_revisions(build_search_request("error", Some(5)));
+            request.options.stall_timeout = Some(30 * insitu_query::time::SECOND);
+            let response = fleet.create_client("alice", [0]).run(request);
+            sleep(Duration::from_secs(1)).await;
+            fleet.set_fault(0, Fault::Crash, true);
+            drop(response);
+            sleep(Duration::from_millis(100)).await;
+            fleet.set_fault(0, Fault::Crash, !restarts);
+            sleep(Duration::from_secs(10)).await;
+            let count_queries = |node| fleet.get_metrics(node).active_query_count.load(Relaxed);
+            assert_eq!((1..70).map(count_queries).sum::<u64>(), 0);
+        });
+    }
+}
+
 /// The memory of an agent holds one partition of the fleet's join.
 async fn start_small_fleet(query_memory_bytes: u64, trace_count: u32) -> Fleet {
     let limits = Limits {

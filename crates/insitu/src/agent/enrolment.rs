@@ -39,7 +39,7 @@ pub struct PoolNode {
 pub struct PoolConfig {
     node: PoolNode,
     pub pool: String,
-    /// `None` if the pool has been removed.
+    /// `None` if the inventory has none, as after release 0.4.0 has removed the pool.
     pub settings: Option<String>,
     /// Why the last attempt to apply newer settings failed.
     pub error: Option<String>,
@@ -89,14 +89,13 @@ impl PoolNode {
             None => token.clone()?.grant.pool,
         };
         let config_path = directory.join(AGENT_CONFIG_FILE_NAME);
-        // A pool that the operator has removed leaves its nodes their last settings.
-        let settings = inventory.find_pool(&pool).map(|pool| pool.settings.clone());
+        let settings = inventory.find_pool_settings(&pool).cloned();
         let inventory_path = directory.join(INVENTORY_FILE_NAME);
         let inventory_result = write_file(&inventory_path, roster.charter.as_bytes());
         match &settings {
             Some(text) => store_config(&config_path, &self.build_config(text)?)
                 .unwrap_or_else(|error| eprintln!("warning: {error}")),
-            // A read-only disk keeps an outdated config.
+            // The node keeps its stored config, which a read-only disk may have left outdated.
             None => ensure!(
                 config_path.exists() && inventory_result.is_ok(),
                 "pool {pool:?} is removed, and {} may lack its last settings, since the disk is or was not writable; restore the pool, or replace this machine",

@@ -68,7 +68,7 @@ impl ReloadableStore {
     /// The settings of this node's pool in the newest inventory, unless the store has them.
     fn find_new_pool_settings(&self) -> Option<String> {
         let (config, charter) = (self.pool_config.as_ref()?.read(), self.trust.get_charter());
-        let settings = &charter.inventory.find_pool(&config.pool)?.settings;
+        let settings = charter.inventory.find_pool_settings(&config.pool)?;
         (config.settings.as_ref() != Some(settings)).then(|| settings.clone())
     }
 
@@ -157,6 +157,14 @@ impl LogStore for ReloadableStore {
 
     fn list_services(&self) -> BTreeSet<String> {
         self.get_store().list_services()
+    }
+
+    fn encode_group_backup(&self) -> Vec<u8> {
+        self.get_store().encode_group_backup()
+    }
+
+    fn restore_groups(&self, backup: &[u8]) {
+        self.get_store().restore_groups(backup);
     }
 
     fn get_saved_clock(&self) -> Option<&insitu_model::record::SavedClock> {

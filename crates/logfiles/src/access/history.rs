@@ -1,7 +1,7 @@
 //! Keeps the access groups of each generation through renames, compression and restarts, and those of each volume.
 
 use super::removed_content::{ContentMatch, RemovedContent, RemovedContents};
-use super::{Access, GroupSet, PathGroups};
+use super::{Access, GroupConfig, GroupSet, PathGroups};
 use crate::fingerprint::Fingerprint;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
@@ -107,8 +107,8 @@ impl GroupHistory {
         if self.group_paths == group_paths {
             return;
         }
-        let removed_paths = self.group_paths.difference(&group_paths);
-        let narrowed = GroupSet::from_iter(removed_paths.map(|(name, _)| name.clone()));
+        let earlier = GroupConfig(std::mem::replace(&mut self.group_paths, group_paths));
+        let narrowed = self.list_narrowed_groups(&earlier);
         for known in self.generations.values_mut() {
             known.has_known_origin = false;
             for set in &mut known.named_sets {
@@ -128,7 +128,12 @@ impl GroupHistory {
         }
         self.removed_contents.remove_groups(&narrowed);
         self.volumes.clear();
-        self.group_paths = group_paths;
+    }
+
+    /// The groups that have lost one of their paths since the `earlier` config.
+    pub(super) fn list_narrowed_groups(&self, earlier: &GroupConfig) -> GroupSet {
+        let removed_paths = earlier.0.difference(&self.group_paths);
+        removed_paths.map(|(name, _)| name.clone()).collect()
     }
 
     pub fn get_group_paths(&self) -> &BTreeSet<(Arc<str>, u64)> {
@@ -213,15 +218,19 @@ impl GroupHistory {
 
     /// Keeps the groups of each generation, by its ID and its last fingerprint, for the case that its content returns.
     pub fn record_removals<'a>(&mut self, files: impl Iterator<Item = (u64, &'a Fingerprint)>) {
-        let create_entry = |(id, file): (u64, &Fingerprint)| {
+        let entries = files.filter_map(|(id, file)| self.describe_content(id, file));
+        self.removed_contents.add_entries(entries.collect());
+    }
+
+    /// `None` if the generation `id` needs no named group.
+    pub(super) fn describe_content(&self, id: u64, file: &Fingerprint) -> Option<RemovedContent> {
+        self.is_in_named_group(id).then(|| {
             let mut doubts = self.doubts.get(&id).cloned().unwrap_or_default();
             (self.head_doubts.get(&id)).inspect(|it| doubts.insert_all(it));
             (self.path_doubts.get(&id)).inspect(|it| doubts.ambiguous.insert_all(&it.groups));
             let known = self.generations.get(&id).cloned().unwrap_or_default();
             RemovedContent::new(file, known.named_sets, doubts)
-        };
-        let entries = (files.filter(|it| self.is_in_named_group(it.0))).map(create_entry);
-        self.removed_contents.add_entries(entries.collect());
+        })
     }
 
     /// Makes the generation `id` need the groups of the `removed` content.

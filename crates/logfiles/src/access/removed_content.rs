@@ -58,6 +58,10 @@ fn list_line_hashes(head: &[u8]) -> impl Iterator<Item = u32> {
     (line_ends.chain(unterminated_end).take(MAX_LINE_COUNT)).map(|end| xxh3_64(&head[..end]) as u32)
 }
 
+pub(super) fn hash_first_line(file: &Fingerprint) -> Option<u32> {
+    list_line_hashes(&file.head).next()
+}
+
 impl RemovedContent {
     pub(super) fn new(file: &Fingerprint, named_sets: Vec<GroupSet>, doubts: Doubts) -> Self {
         RemovedContent {
@@ -79,6 +83,16 @@ impl RemovedContent {
         let mut groups = self.doubts.list_groups(false);
         self.named_sets.iter().for_each(|it| groups.insert_all(it));
         groups
+    }
+
+    pub(super) fn remove_groups(&mut self, groups: &GroupSet) {
+        (self.named_sets.iter_mut()).for_each(|set| set.remove_all(groups));
+        self.named_sets.retain(|set| !set.is_empty());
+        self.doubts.remove_groups(groups);
+    }
+
+    pub(super) fn get_first_line_hash(&self) -> Option<u32> {
+        self.samples.line_hashes.first().copied()
     }
 
     /// The part of the head of `file` that this content had too, if one of the two starts the other.
@@ -149,12 +163,13 @@ impl RemovedContents {
 
     pub(super) fn remove_groups(&mut self, groups: &GroupSet) {
         Arc::make_mut(&mut self.0).retain_mut(|entry| {
-            let entry = Arc::make_mut(entry);
-            (entry.named_sets.iter_mut()).for_each(|set| set.remove_all(groups));
-            entry.named_sets.retain(|set| !set.is_empty());
-            entry.doubts.remove_groups(groups);
+            Arc::make_mut(entry).remove_groups(groups);
             !entry.list_groups().is_empty()
         });
+    }
+
+    pub(super) fn list_newest_first(&self) -> impl Iterator<Item = &RemovedContent> {
+        self.0.iter().rev().map(Arc::as_ref)
     }
 
     /// Each entry with the index of each of `files` that has its first line, newest entry first.
@@ -164,18 +179,13 @@ impl RemovedContents {
     ) -> Vec<(usize, &RemovedContent)> {
         let mut indexes_by_hash: HashMap<_, Vec<usize>> = HashMap::default();
         for (index, file) in files.take_while(|_| !self.0.is_empty()) {
-            let hash = list_line_hashes(&file.head).next();
+            let hash = hash_first_line(file);
             indexes_by_hash.entry(hash).or_default().push(index);
         }
         let mut candidates = Vec::new();
-        for entry in self
-            .0
-            .iter()
-            .rev()
-            .take_while(|_| !indexes_by_hash.is_empty())
-        {
-            let indexes = indexes_by_hash.get(&entry.samples.line_hashes.first().copied());
-            candidates.extend(indexes.into_iter().flatten().map(|&it| (it, &**entry)));
+        for entry in (self.list_newest_first()).take_while(|_| !indexes_by_hash.is_empty()) {
+            let indexes = indexes_by_hash.get(&entry.get_first_line_hash());
+            candidates.extend(indexes.into_iter().flatten().map(|&it| (it, entry)));
         }
         candidates
     }

@@ -67,7 +67,8 @@ fn check_views(catalog: &Catalog, history: &[String]) {
     }
 }
 
-fn run_random_history(seed: u64) {
+/// With `loses_state`, only the backup of the groups survives a crash.
+fn run_random_history(seed: u64, loses_state: bool) {
     let mut random = StdRng::seed_from_u64(seed);
     let (sources, live_names) = LAYOUTS[seed as usize % LAYOUTS.len()];
     let (is_dated, has_banner) = (random.random_bool(0.6), random.random_bool(0.3));
@@ -177,6 +178,7 @@ fn run_random_history(seed: u64) {
                 *rotation = (target, step);
             }
         }
+        let backup = (loses_state && fault == "crash").then(|| catalog.encode_group_backup());
         match fault {
             "restart" => drop(catalog),
             "crash" => std::mem::forget(catalog),
@@ -187,15 +189,82 @@ fn run_random_history(seed: u64) {
             }
         }
         history.push(format!("{fault} and list"));
-        catalog = open_catalog(&logs, sources);
+        catalog = match backup {
+            Some(backup) => restore_catalog(&logs, sources, &backup, step % 2 == 0),
+            None => open_catalog(&logs, sources),
+        };
         check_views(&catalog, &history);
     }
 }
 
+/// Deletes the state. With `is_listed_early`, a listing precedes the arrival of `backup`.
+fn restore_catalog(
+    logs: &LogDirectory,
+    sources: &[&str],
+    backup: &[u8],
+    is_listed_early: bool,
+) -> Catalog {
+    fs::remove_dir_all(logs.get_cache_path()).unwrap();
+    let catalog = open_catalog(logs, sources);
+    for _ in (0..3).filter(|_| is_listed_early) {
+        catalog.list();
+    }
+    catalog.restore_groups(backup);
+    catalog
+}
+
+fn get_seed_count() -> u64 {
+    std::env::var("INSITU_TEST_SEED_COUNT").map_or(300, |it| it.parse().unwrap())
+}
+
 #[test]
 fn random_rotations_moves_and_faults_show_no_user_another_groups_line() {
-    let seed_count = std::env::var("INSITU_TEST_SEED_COUNT").map_or(300, |it| it.parse().unwrap());
-    (0..seed_count).for_each(run_random_history);
+    (0..get_seed_count()).for_each(|seed| run_random_history(seed, false));
+}
+
+#[test]
+fn backup_keeps_the_groups_through_random_histories_with_losses_of_state() {
+    (0..get_seed_count()).for_each(|seed| run_random_history(seed, true));
+}
+
+#[test]
+fn backup_restores_the_group_of_a_moved_log_and_closes_no_other() {
+    let sources = ["pay/*.log partner", "web/*.log", "archive/*"];
+    for (banner, is_listed_early) in [("", false), ("", true), ("started\n", true)] {
+        let logs = LogDirectory::new();
+        logs.write("web/idle.log", "started\n");
+        for (name, lines) in [
+            ("web/a.log", 0..5),
+            ("pay/a.log", 5..10),
+            ("pay/b.log", 10..15),
+        ] {
+            logs.wait_for_settled_stamps();
+            logs.write(name, banner.to_owned() + &generate_lines(lines));
+        }
+        let catalog = open_catalog(&logs, &sources);
+        assert_views(
+            &logs,
+            &catalog,
+            ["pay/a.log pay/b.log", "web/a.log web/idle.log"],
+        );
+        let backup = catalog.encode_group_backup();
+        drop(catalog);
+        move_file(&logs, "pay/a.log", "archive/saved.log");
+        move_file(&logs, "web/a.log", "archive/other.log");
+        move_file(&logs, "pay/b.log", "../unmounted");
+        let catalog = restore_catalog(&logs, &sources, &backup, is_listed_early);
+        let expected = ["archive/saved.log", "archive/other.log web/idle.log"];
+        assert_views(&logs, &catalog, expected);
+        std::mem::forget(catalog);
+        assert_views(&logs, &open_catalog(&logs, &sources), expected);
+        move_file(&logs, "../unmounted", "archive/late.log");
+        let view = describe_view(&logs, &open_catalog(&logs, &sources), "default");
+        assert!(!view.contains("late.log"), "{view}");
+        // The operator takes the path out of its group.
+        let catalog = restore_catalog(&logs, &["other.log partner", "archive/*"], &backup, false);
+        let all_files = "archive/late.log archive/other.log archive/saved.log";
+        assert_views(&logs, &catalog, ["", all_files]);
+    }
 }
 
 #[test]

@@ -42,13 +42,13 @@ impl Fleet {
     /// Node 0 lists its files and pings each peer, and all save their state.
     fn run_round(&mut self) {
         self.now += 15 * SECOND;
-        self.nodes[0].set_files(&self.files, &self.deleted_files, self.now);
+        self.nodes[0].set_files(&self.files, &self.deleted_files, Bytes::new(), self.now);
         for peer in 1..self.nodes.len() {
             let update = self.nodes[0].build_update(&peer.to_string(), self.now);
             let reply = self.nodes[peer].answer_update(("0", None), update);
             self.nodes[0].accept_reply(&peer.to_string(), reply, self.now);
         }
-        self.nodes[0].set_files(&self.files, &self.deleted_files, self.now);
+        self.nodes[0].set_files(&self.files, &self.deleted_files, Bytes::new(), self.now);
         for (node, file) in self.nodes.iter_mut().zip(&mut self.state_files) {
             if let Some((bytes, state)) = node.encode_changes() {
                 *file = bytes;

@@ -1,0 +1,110 @@
+//! The access groups of a node's content in a form that its peers keep, for the case that it loses its state. It has no log text.
+
+use super::removed_content::{ContentMatch, RemovedContent, hash_first_line};
+use super::{GroupConfig, GroupHistory, GroupSet};
+use crate::identity::Identity;
+use foldhash::{HashMap, HashSet};
+use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+/// Each limit keeps the newest entries. One has about 130 bytes.
+const MAX_FILE_COUNT: usize = 512;
+const MAX_REMOVED_COUNT: usize = 64;
+const MAX_LOOKALIKE_COUNT: usize = 4_096;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GroupBackup {
+    config: GroupConfig,
+    /// The content that needs a named group, each with its file if it was listed.
+    entries: Vec<(Option<ListedFile>, RemovedContent)>,
+    /// The generations that have the first line of an entry, such as a banner, and were known not to need its groups.
+    lookalike_ids: BTreeSet<u64>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct ListedFile {
+    id: u64,
+    inode: u64,
+}
+
+impl GroupBackup {
+    /// `None` if no content needs a named group.
+    pub fn new<'a>(
+        history: &GroupHistory,
+        files: impl Iterator<Item = &'a Identity>,
+    ) -> Option<GroupBackup> {
+        let mut files = Vec::from_iter(files.take_while(|_| history.has_named_group()));
+        files.sort_by_key(|it| (Reverse(it.fingerprint.stamp.modified), it.id));
+        let describe_file = |file: &&Identity| {
+            let (id, inode) = (file.id, file.fingerprint.stamp.inode);
+            let content = history.describe_content(id, &file.fingerprint)?;
+            Some((Some(ListedFile { id, inode }), content))
+        };
+        let mut entries =
+            Vec::from_iter(files.iter().filter_map(describe_file).take(MAX_FILE_COUNT));
+        let removed = history.removed_contents.list_newest_first();
+        entries.extend(removed.take(MAX_REMOVED_COUNT).map(|it| (None, it.clone())));
+        let mut groups_by_line: HashMap<_, GroupSet> = HashMap::default();
+        for (_, content) in &entries {
+            (groups_by_line.entry(content.get_first_line_hash()))
+                .or_default()
+                .insert_all(&content.list_groups());
+        }
+        files.retain(|file| {
+            (groups_by_line.get(&hash_first_line(&file.fingerprint)))
+                .is_some_and(|groups| !groups.is_subset(&history.list_recorded_groups(file.id)))
+        });
+        (!entries.is_empty()).then(|| GroupBackup {
+            config: GroupConfig(history.get_group_paths().clone()),
+            entries,
+            lookalike_ids: (files.iter().map(|it| it.id).take(MAX_LOOKALIKE_COUNT)).collect(),
+        })
+    }
+
+    /// Gives each of `files` the groups of the content that it has. An entry without a file counts as removed content.
+    pub fn restore_groups<'a>(
+        &self,
+        history: &mut GroupHistory,
+        files: impl Iterator<Item = &'a Identity>,
+    ) {
+        let narrowed = history.list_narrowed_groups(&self.config);
+        let mut files_by_line: HashMap<_, Vec<&Identity>> = HashMap::default();
+        for file in files {
+            let hash = hash_first_line(&file.fingerprint);
+            files_by_line.entry(hash).or_default().push(file);
+        }
+        let known_ids = HashSet::from_iter(self.entries.iter().filter_map(|it| Some(it.0?.id)));
+        let mut removed = Vec::new();
+        for (listed, content) in self.entries.iter().rev() {
+            let mut content = content.clone();
+            content.remove_groups(&narrowed);
+            let (groups, mut is_present) = (content.list_groups(), false);
+            let files = files_by_line.get(&content.get_first_line_hash());
+            for file in files.into_iter().flatten() {
+                let (id, fingerprint) = (file.id, &*file.fingerprint);
+                let is_same_file = listed.is_some_and(|it| it.inode == fingerprint.stamp.inode);
+                let is_same_generation = listed.is_some_and(|it| it.id == id);
+                let is_known = known_ids.contains(&id) || self.lookalike_ids.contains(&id);
+                if (is_known && !is_same_file && !is_same_generation)
+                    || content.find_shared_head(fingerprint).is_none()
+                {
+                    continue;
+                }
+                let Some(mut kind) = content.classify_file(fingerprint, |_| None) else {
+                    continue;
+                };
+                // A later file may have the inode number, but not the same dated lines too.
+                if is_same_file && kind == ContentMatch::Partial {
+                    kind = ContentMatch::Same;
+                }
+                is_present |= is_same_file || is_same_generation || kind == ContentMatch::Same;
+                if !groups.is_subset(&history.list_recorded_groups(id)) {
+                    history.inherit_removed_groups(id, &content, kind);
+                }
+            }
+            removed.extend((!is_present && !groups.is_empty()).then_some(content));
+        }
+        history.removed_contents.add_entries(removed);
+    }
+}
