@@ -4,5 +4,17 @@
 - **Symptom.** After `payments/cards.log` was rotated to `archive/cards.log.1` and the state was lost, a user of `default` read 500 of 500 lines.
 - **Cause.** Only the state had the file's origin. The rule for names covered only sources of a directory above.
 - **Fix.** A file of unknown origin that has a grouped log's name, and no live file beside it, needs that group too. Denying all files of unknown origin was rejected, since it closes ordinary archives. See [the design](../design/groups-fail-closed.md).
-- **Cost.** An ungrouped log's rotation in an `olddir` elsewhere is a gap if a grouped log has its name and the agent did not see it move, until its source states a group. **A file under a neutral name stays an open bug,** with an expected-to-fail test: only a record outside the node could tell its origin.
+- **Cost.** An ungrouped log's rotation in an `olddir` elsewhere is a gap if a grouped log has its name and the agent did not see it move, until its source states a group.
 - **Test.** `without_a_state_only_a_possible_rotation_of_a_grouped_log_needs_its_group` in crates/logfiles/tests/files/access_histories.rs.
+
+## A neutral name
+
+- **Fix.** The [list that three peers keep](../design/log-records.md) has the groups of the node's content, as the hashes by which the state recognises removed content. The next listing applies a returned one,
+  and the node serves no query before its first pongs, or for 3 s. The entries have the config's hashes, so a path that the operator has taken out of its group meanwhile is released.
+- **Rejected.** A group in each entry of the list of files: a moved file has a new generation, and its first time and length do not tell it from a log that starts in the same second.
+- **Banners.** The list also names the generations that started like a grouped log and needed no group. Otherwise each of them would be in doubt after the loss.
+- **Cost.** About 130 bytes for each of the newest 512 grouped files and 64 removed ones, in three pings every 30 s, and nothing without groups. Peers hold hashes of those logs' first lines. A returned list costs a second listing.
+- **Tests.** `backup_keeps_the_groups_through_random_histories_with_losses_of_state`, `backup_restores_the_group_of_a_moved_log_and_closes_no_other`, and `recorded/lost_state_drops_group_under_neutral_name.py`.
+- **Still open,** if no peer returns a list with the log: in a fleet of one node, among peers of 0.4.0, while the keepers are down (as in 2087), for a log of the last 45 s, or past those limits.
+  The node then has the disk and the answers of a first install whose ungrouped source has an ordinary file of that name. It writes nothing to a log or beside it, so nothing else could have kept the group.
+  Denying every file of unknown origin would close all archives of each new node. Waiting for all peers would hide a new node's logs from limited users while any peer is down; that is left to try for the keepers alone.

@@ -12,6 +12,7 @@ matches that were `certain` in the wrong order, traces that fell apart, and `com
 | Bounds of a time, request IDs, other readings | The agent sends them with each line, and NDJSON has them as `parse`. Its presence tells a new file from an old one | Only where they differ from an automatic parse: the client would parse every line that it writes |
 | Doubts of a later query | The saved store asks its undecided events the same questions as a node's logs | Carrying only the saved gaps: they are those of another query |
 | Clocks | The client collects the offsets of the nodes with events, and writes them in the summary | In each trace: a ping's jitter would make equal results differ. From the coordinator: 2,000 offsets in each revision |
+| Clocks of a search | Only the offsets that the bound does not cover (2364) | All of them, for the same reason |
 | Results of several coordinators | Their offsets refer to different clocks, so only a bound of their spread remains | Converting them through a common node, which two results need not have |
 | Time outside the saved windows | A gap, which the leaf adds for the request's window | In the store: it sees windows with their lookback and margin, so every pattern would be `partial` |
 

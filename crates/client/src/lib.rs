@@ -131,7 +131,7 @@ pub async fn run_query(
                     Some(record)
                 };
                 let mut summary = runner.run(request.clone(), observe_record).await?;
-                summary.clocks = clocks.merged;
+                summary.clocks = clocks.merged.or(summary.clocks);
                 summary
             }
             Some(Extension::Problems) => {

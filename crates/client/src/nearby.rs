@@ -1,5 +1,6 @@
 //! Finds the untraced events that a trace's nodes logged during its seconds.
 
+use crate::result_clocks::ClockCollector;
 use crate::runner::{Runner, Stop};
 use insitu_model::record::{Line, Record, Summary, Trace};
 use insitu_model::request::{Operation, Request};
@@ -19,7 +20,9 @@ pub async fn run_with_nearby(
 ) -> Result<Summary, Stop> {
     let mut searches = Vec::new();
     let mut returned_keys = BTreeSet::new();
-    let inspect_record = |record| {
+    let mut clocks = ClockCollector::default();
+    let inspect_record = |mut record| {
+        clocks.take_clocks(&mut record);
         if let Record::Trace(trace) = &record
             && !trace.events.is_empty()
         {
@@ -29,6 +32,7 @@ pub async fn run_with_nearby(
         Some(record)
     };
     let mut summary = runner.run(request.clone(), inspect_record).await?;
+    summary.clocks = clocks.merged;
     if searches.is_empty() {
         return Ok(summary);
     }

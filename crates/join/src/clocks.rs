@@ -1,7 +1,7 @@
 //! Tests the order and the distance of two events, given what is known of their clocks.
 
 use crate::constraints::PairTest;
-use insitu_model::record::Certainty;
+use insitu_model::record::{Certainty, ClockPeriod, SavedClock};
 use insitu_model::timeline::NodeClock;
 use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
@@ -141,6 +141,19 @@ impl ClockOffset {
             time.abs_diff(time.min(window.until.saturating_sub(1)).max(window.since))
         };
         self.periods.iter().min_by_key(get_distance)
+    }
+}
+
+impl From<&ClockOffset> for SavedClock {
+    fn from(offset: &ClockOffset) -> SavedClock {
+        let convert = |it: &OffsetPeriod| ClockPeriod::new(it.low, it.high, it.window);
+        let lists = [&offset.periods, &offset.runs, &offset.slews];
+        let [periods, runs, slews] = lists.map(|list| list.iter().map(convert).collect());
+        SavedClock {
+            periods,
+            runs,
+            slews,
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use crate::span_tests::SpanTests;
 use crate::steps::get_positive_steps;
 use crate::trace_duration::TraceDuration;
 use insitu_model::record::Certainty;
-use insitu_model::store::get_log_id;
+use insitu_model::store::{ANY_LOG_ID, get_log_id};
 use insitu_model::timeline::TraceSpans;
 use insitu_query::pattern::{Expression, Group, Pattern, Sequence, StepMask};
 use insitu_query::time::Window;
@@ -366,9 +366,12 @@ impl<'a> Evaluator<'a> {
     fn find_doubt(&self, events: &[TraceEvent]) -> Option<Outcome> {
         let logs = self.context.ambiguous_logs;
         let is_ambiguous = |event: &TraceEvent| {
-            let index =
-                logs.binary_search_by_key(&(event.node, get_log_id(event.stream)), |log| log.0);
-            index.is_ok_and(|index| logs[index].1.contains(event.time))
+            [get_log_id(event.stream), ANY_LOG_ID]
+                .into_iter()
+                .any(|id| {
+                    let index = logs.binary_search_by_key(&(event.node, id), |log| log.0);
+                    index.is_ok_and(|index| logs[index].1.contains(event.time))
+                })
         };
         if (events.iter()).any(|event| event.steps & self.undecided_mask != 0) {
             return Some(Outcome::UndecidedIds);

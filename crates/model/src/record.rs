@@ -341,7 +341,8 @@ pub struct Summary {
     /// By node, if the request has `lists_files`. A node of an earlier release has no entry. No output has them.
     #[serde(skip)]
     pub files: Vec<(String, Vec<ListedFile>)>,
-    /// The client sets them if it has returned traces, unless the request has its own `clock_skew`.
+    /// The client sets them if it has returned traces, and the coordinator of a search if they differ from the default. A
+    /// request with its own `clock_skew` has none.
     #[serde(skip)]
     pub clocks: Option<ResultClocks>,
 }

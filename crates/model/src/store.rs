@@ -513,6 +513,9 @@ pub struct Tuple {
 /// Rotations whose times overlap are several streams of one *log*. Their IDs are equal in this many low bits.
 pub const LOG_ID_BITS: u32 = 16;
 
+/// In [`SnapshotReport::ambiguous_logs`], it stands for all logs of the node. Release 0.4.0 ignores it.
+pub const ANY_LOG_ID: u32 = u32::MAX;
+
 /// The part of a [`TupleRun::stream`] or [`Line::stream`] that identifies its log.
 pub fn get_log_id(stream: u32) -> u32 {
     stream % (1 << LOG_ID_BITS)

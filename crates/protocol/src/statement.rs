@@ -330,6 +330,12 @@ pub fn find_offset_window(request: &Request, now: Micros) -> Option<Window> {
         {
             Some(get_timeline_window(request))
         }
+        // Its result may be saved, and then matched with a pattern.
+        Operation::Search { .. }
+            if request.options.clock_skew.is_none() && request.options.follower_id.is_none() =>
+        {
+            Some(request.window)
+        }
         _ => None,
     }
 }

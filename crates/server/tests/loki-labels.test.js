@@ -284,7 +284,7 @@ test("a field without a parser is converted as a label is", async () => {
   assert.match((await callLoki(cluster.url, "query", sum)).error, /`NaN` or infinite/);
 });
 
-test("known issue: a stack trace leaves a split record whose level is in a later piece", async () => {
+test("a stack trace belongs to a split record whose level is in a later piece", async () => {
   const time = formatTime(START + 1);
   const pieces = [
     'P {"sql":"select',
@@ -294,5 +294,5 @@ test("known issue: a stack trace leaves a split record whose level is in a later
   ];
   cluster.appendBytes("a", pieces.map((piece) => `${time} stderr ${piece}\n`).join(""), "split.log");
   const streams = await fetchResult("query_range", '{service_name="split"}');
-  assert.equal(streams.flatMap(({ values }) => values).length, 2);
+  assert.equal(streams.flatMap(({ values }) => values).length, 1);
 });

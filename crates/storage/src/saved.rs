@@ -6,6 +6,7 @@ mod snapshot;
 use insitu_model::coverage::{DeletedContent, Gap};
 use insitu_model::record::{Line, SavedClock};
 use insitu_model::store::{LogStore, Snapshot, StoreStatus, Work};
+use insitu_query::Micros;
 use insitu_query::filter::SourceFields;
 use insitu_query::time::Window;
 use snapshot::SavedSnapshot;
@@ -21,6 +22,8 @@ pub struct SavedNode {
     pub deleted: Vec<DeletedContent>,
     /// See [`LogStore::list_unsaved_gaps`].
     pub unsaved_gaps: Vec<Gap>,
+    /// That of a query without `--since` and `--until`. It reaches to the saved events outside of the saved windows.
+    pub default_window: Option<Window>,
     pub clock: Option<SavedClock>,
 }
 
@@ -92,7 +95,19 @@ impl LogStore for SavedStore {
     }
 
     fn list_unsaved_gaps(&self, window: Window) -> Vec<Gap> {
-        clip_gaps(&self.0.node.unsaved_gaps, window)
+        let (node, default) = (&self.0.node, self.0.node.default_window);
+        // A default bound stands for the first or the last saved time, unless `window` has none of the saved times.
+        let is_before_default = |gap: Window| {
+            gap.since == Micros::MIN
+                && default.is_some_and(|it| it.since == window.since && gap.until < window.until)
+        };
+        let is_after_default = |gap: Window| {
+            gap.until == Micros::MAX
+                && default.is_some_and(|it| it.until == window.until && window.since < gap.since)
+        };
+        let mut gaps = node.unsaved_gaps.clone();
+        gaps.retain(|gap| !is_before_default(gap.window) && !is_after_default(gap.window));
+        clip_gaps(&gaps, window)
     }
 
     fn list_services(&self) -> BTreeSet<String> {

@@ -8,7 +8,7 @@ use insitu_join::{
 };
 use insitu_model::facts::encode_stated_duration;
 use insitu_model::record::{
-    Certainty, ClockPeriod, ContentFields, Line, PageClocks, ResultClocks, SavedClock, Trace,
+    Certainty, ContentFields, Line, PageClocks, ResultClocks, SavedClock, Trace,
 };
 use insitu_model::request::{Operation, Request};
 use insitu_model::shares::split_into_shares;
@@ -54,20 +54,7 @@ pub(super) async fn build_traces(
     };
     let list_periods = |(name, &index): (&CompactString, &NodeIndex)| {
         let offset = page.matcher.clocks.offsets.get(index as usize)?.as_ref()?;
-        let [periods, runs, slews] = [&offset.periods, &offset.runs, &offset.slews].map(|list| {
-            Vec::from_iter(
-                list.iter()
-                    .map(|it| ClockPeriod::new(it.low, it.high, it.window)),
-            )
-        });
-        Some((
-            name.to_string(),
-            SavedClock {
-                periods,
-                runs,
-                slews,
-            },
-        ))
+        Some((name.to_string(), SavedClock::from(offset)))
     };
     let clocks = (request.options.clock_skew.is_none()).then(|| ResultClocks {
         skew: page.matcher.clocks.skew,

@@ -496,7 +496,7 @@ impl<'a> Pass<'a> {
             log_read_causes: self.calls.usage.log_read_causes.clone(),
         });
         let mut summary = Summary {
-            clocks: Default::default(),
+            clocks: self.manifest.build_search_clocks(),
             revision: self.calls.sent_revision.number,
             is_final: self.manifest.list_pending_nodes().is_empty(),
             status,

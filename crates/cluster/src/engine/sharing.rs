@@ -4,9 +4,11 @@
 //! and starts again, and the other nodes then leave those files out.
 
 use super::pass::Pass;
+use insitu_join::ReusableSteps;
 use insitu_model::coverage::{Gap, GapReason, Round};
-use insitu_model::store::FileEnd;
+use insitu_model::store::{ANY_LOG_ID, FileEnd};
 use insitu_protocol::{FileOwner, FileReport, LeafReport, NodeIndex, ToClient};
+use insitu_query::time::Window;
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -28,7 +30,8 @@ impl Pass<'_> {
     pub(super) async fn check_shared_files(&mut self, reports: &[(NodeIndex, FileReport)]) {
         let sharing = &self.session.query.sharing;
         let (owners, nodes) = assign_owners(&sharing.owners, reports);
-        if owners != sharing.owners && sharing.may_restart && !self.context.is_due() {
+        let may_have_file_twice = owners != sharing.owners;
+        if may_have_file_twice && sharing.may_restart && !self.context.is_due() {
             self.context.send(ToClient::FileOwners(owners)).await;
             // The client closes its channel, which drops this future.
             self.context.wait_until_overdue().await;
@@ -45,6 +48,17 @@ impl Pass<'_> {
                 .filter_map(|(identity, _)| Some((*node, *owner_nodes.get(identity)?)))
         });
         self.excluded_readers = readers.filter(|(node, owner)| node != owner).collect();
+        let pattern = self.session.leaf.statement.get_pattern();
+        if may_have_file_twice
+            && pattern.is_some_and(|it| !ReusableSteps::list_in_expression(&it.root).is_empty())
+        {
+            // Two events of a match may be one line of that file.
+            let mut report = LeafReport::default();
+            report.store.ambiguous_logs.push((ANY_LOG_ID, Window::ALL));
+            for &node in &nodes {
+                (self.manifest).add_later_report(node, report.clone(), Round::Count);
+            }
+        }
         let cause = "several nodes read one file, and its matches may be repeated or missing; remove it from all but one node's sources";
         self.add_sharing_gaps(nodes, cause, Round::Count);
     }

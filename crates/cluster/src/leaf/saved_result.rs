@@ -22,7 +22,7 @@ impl Leaf {
             && request.options.clock_skew.is_none()
             && matches!(
                 request.operation,
-                Operation::Traces { .. } | Operation::Trace { .. }
+                Operation::Search { .. } | Operation::Traces { .. } | Operation::Trace { .. }
             )
         {
             let convert = |&ClockPeriod { low, high, window }| OffsetPeriod { low, high, window };

@@ -84,7 +84,7 @@ impl PoolFleet {
                 registrars: (0..registrar_count).map(get_name).collect(),
                 founder_count: fixed_count as u32,
                 pools: [(POOL.into(), pool)].into(),
-                ..Registry::default()..Registry::default()
+                ..Registry::default()
             })),
             ..Inventory::default()
         };

@@ -297,16 +297,18 @@ impl Classifier {
                 && trial.has_time_of_record(&state.head, text)
     }
 
-    /// Whether the container output `line` continues the event from `head` to `last`.
+    /// Whether the container output `line` continues the event from `head` to `last`. `joined_head` has the pieces of a
+    /// split first line, or is empty.
     pub fn continues_output(
         &mut self,
         state: &mut Option<MultilineState>,
         [head, last, line]: [&Envelope; 3],
+        joined_head: &[u8],
     ) -> Membership {
         let mut trial = self.start_trial();
         let arena = trial.arena;
         let state = state.get_or_insert_with(|| {
-            let mut state = trial.begin_event(decode_output(head.content, arena));
+            let mut state = trial.begin_event(decode_head(head, joined_head, arena));
             if matches!(state.kind, HeadKind::Timestamped { .. })
                 || state.kind == HeadKind::OpenQuote && head.is_partial
             {
@@ -356,17 +358,27 @@ impl Classifier {
     }
 
     /// Whether the container output `head`, whose later lines have led to `state`, is a warning, an error or a stack trace.
-    pub fn is_failure_output(&mut self, state: Option<&MultilineState>, head: &Envelope) -> bool {
+    pub fn is_failure_output(
+        &mut self,
+        state: Option<&MultilineState>,
+        head: &Envelope,
+        joined_head: &[u8],
+    ) -> bool {
         if let Some(state) = state {
             return state.is_failure
                 || state.is_in_trace
                 || stack_trace::is_class_line(&state.head);
         }
         let mut trial = self.start_trial();
-        let text = decode_output(head.content, trial.arena);
+        let text = decode_head(head, joined_head, trial.arena);
         trial.find_level(text) >= Some(Level::Warn)
             || crash::find_message_level(text, trial.arena).is_some()
             || stack_trace::is_class_line(text)
+    }
+
+    /// Appends the text of the container output `piece`, with its color codes, to `line`.
+    pub fn append_output(&mut self, line: &mut Vec<u8>, piece: Scalar) {
+        line.extend_from_slice(piece.decode(self.start_trial().arena));
     }
 
     /// Whether the container output `piece` plainly starts a new event, though the line that starts with
@@ -407,6 +419,14 @@ fn is_written_within(earlier: Option<Timestamp>, later: Option<Timestamp>, limit
 fn decode_output<'a>(content: Scalar<'a>, arena: &'a Bump) -> &'a [u8] {
     let text = content.decode(arena);
     decode_text(text, text.contains(&ESCAPE), arena)
+}
+
+/// The whole first line of the container output that starts with `head`.
+fn decode_head<'a>(head: &Envelope<'a>, joined_head: &'a [u8], arena: &'a Bump) -> &'a [u8] {
+    match joined_head.is_empty() {
+        true => decode_output(head.content, arena),
+        false => decode_text(joined_head, joined_head.contains(&ESCAPE), arena),
+    }
 }
 
 /// Whether `line` has a method, a path and a status, as in `GET /cart 200`.

@@ -230,9 +230,7 @@ impl<'a, E: Entry<'a>> Entries<'a, E> {
                 let gap_length = index - previous_index;
                 let mut is_unfinished = || {
                     let open = open.get_or_insert_with(create_event);
-                    open.last.is_partial
-                        || classifier
-                            .is_failure_output(open.multiline.as_ref(), &open.first.envelope)
+                    open.last.is_partial || open.is_failure(classifier)
                 };
                 if entry.measure_distance(&self.0[previous_index].entry) > MAX_GAP_DURATION
                     || self.0[index].line.get_end() - self.0[previous_index].line.get_end()

@@ -28,6 +28,8 @@ pub(super) struct OpenEvent<'a> {
     pub first: Piece<'a>,
     pub last: Envelope<'a>,
     pub multiline: Option<MultilineState>,
+    /// The decoded pieces of its first line, if that has several. It is empty otherwise.
+    joined_head: Vec<u8>,
     /// The end of a line that is known to be a member, and with it the stream's lines before it.
     known_end: usize,
     /// Its last lines are members only if a later one is.
@@ -136,7 +138,7 @@ impl<'a> Streams<'a> {
         open.last.is_partial && !open.is_tentative
             || line.start < open.known_end
             || !open.last.is_partial
-                && classifier.is_failure_output(open.multiline.as_ref(), &open.first.envelope)
+                && open.is_failure(classifier)
                 && self.find_later_member(index, line.start, classifier)
     }
 
@@ -200,9 +202,19 @@ impl<'a> OpenEvent<'a> {
             first,
             last: first.envelope,
             multiline: None,
+            joined_head: Vec::new(),
             known_end: 0,
             is_tentative: false,
         }
+    }
+
+    /// See [`Classifier::is_failure_output`].
+    pub fn is_failure(&self, classifier: &mut Classifier) -> bool {
+        classifier.is_failure_output(
+            self.multiline.as_ref(),
+            &self.first.envelope,
+            &self.joined_head,
+        )
     }
 
     /// Makes `next` the last piece, unless it is unrelated.
@@ -231,9 +243,16 @@ impl<'a> OpenEvent<'a> {
             classifier.continues_output(
                 &mut self.multiline,
                 [&self.first.envelope, &self.last, next],
+                &self.joined_head,
             )
         };
         if membership != Membership::Unrelated {
+            if self.last.is_partial && self.multiline.is_none() {
+                if self.joined_head.is_empty() {
+                    classifier.append_output(&mut self.joined_head, head);
+                }
+                classifier.append_output(&mut self.joined_head, next.content);
+            }
             self.last = *next;
         }
         membership

@@ -8,15 +8,13 @@ use insitu_model::ndjson::{ResultReader, SavedResult};
 use insitu_model::record::{Line, Record, ResultClocks, Status, Summary, Trace};
 use insitu_model::request::{Operation, Request};
 use insitu_query::Micros;
-use insitu_query::time::{MILLISECOND, Window, to_timestamp};
+use insitu_query::time::{Window, to_timestamp};
 use insitu_storage::SavedNode;
 use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::path::Path;
 
-/// The default of an agent's `clock_skew`.
-const CLOCK_SKEW: Micros = 500 * MILLISECOND;
 const READ_BUFFER_BYTES: usize = 256 << 10;
 const EMPTY_WINDOW: Window = Window {
     since: Micros::MAX,
@@ -28,7 +26,7 @@ pub struct SavedContent {
     pub nodes: BTreeMap<String, SavedNode>,
     pub scope: SavedScope,
     pub clocks: ResultClocks,
-    /// For each result: its window, widened to its events.
+    /// For each result: its window. For one without a summary, the times of its events.
     windows: Vec<Window>,
 }
 
@@ -188,6 +186,7 @@ impl SavedContent {
             node.clock = content.clocks.offsets.remove(name);
             if !content.scope.unsearched_nodes.contains_key(name) {
                 node.unsaved_gaps.clone_from(&unsaved_gaps);
+                node.default_window = Some(content.scope.window);
             }
         }
         Ok(content)
@@ -231,12 +230,20 @@ impl SavedContent {
         self.windows.push(EMPTY_WINDOW);
         match &summary {
             Some(Record::Summary(summary)) if let Some(clocks) = &summary.clocks => {
-                self.clocks.merge(clocks)
+                let (mut clocks, coverage) = (clocks.clone(), &summary.coverage);
+                if (result.request.as_ref())
+                    .is_some_and(|it| matches!(it.operation, Operation::Search { .. }))
+                {
+                    let nodes = coverage.nodes.iter().map(|it| it.node.as_str());
+                    clocks.add_bounded_clocks(nodes, coverage.window);
+                }
+                self.clocks.merge(&clocks)
             }
             _ => {
                 let traces = result.records.iter().filter_map(Record::as_trace);
                 let correction = traces.map(measure_correction).max().unwrap_or(0);
-                self.clocks.skew = self.clocks.skew.max(CLOCK_SKEW.saturating_add(correction));
+                let skew = ResultClocks::DEFAULT_SKEW.saturating_add(correction);
+                self.clocks.skew = self.clocks.skew.max(skew);
             }
         }
         let (mut has_events, mut has_other_records) = (false, false);
@@ -293,6 +300,12 @@ impl SavedContent {
 
     fn add_summary(&mut self, summary: Summary, request: &Request, path: &Path) {
         self.add_window(summary.coverage.window);
+        // A timeline and a context have events beyond the window, but not all of those times.
+        if let Some(last) = self.windows.last_mut()
+            && !matches!(request.operation, Operation::Context { .. })
+        {
+            *last = summary.coverage.window;
+        }
         let (scope, window) = (&mut self.scope, summary.coverage.window);
         let limit = request
             .options

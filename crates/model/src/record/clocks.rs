@@ -1,7 +1,7 @@
 //! The clocks by which a result's traces were matched. A saved result keeps them for `--from`.
 
 use insitu_query::Micros;
-use insitu_query::time::Window;
+use insitu_query::time::{MILLISECOND, Window};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ pub struct ResultClocks {
     pub skew: Micros,
     /// The coordinator, whose clock the offsets refer to.
     pub reference: String,
-    /// By the name of a node with events in the result.
+    /// By the name of a node with events in the result. A search has only the clocks that were stepped or far off.
     pub offsets: BTreeMap<String, SavedClock>,
 }
 
@@ -58,6 +58,23 @@ impl ClockPeriod {
 }
 
 impl ResultClocks {
+    /// The default of an agent's `clock_skew`, which holds for a result without clocks.
+    pub const DEFAULT_SKEW: Micros = 500 * MILLISECOND;
+
+    /// For the clocks of a search in `window`. An offset counts only against another, so each of `nodes` without one gets the bound.
+    pub fn add_bounded_clocks<'a>(&mut self, nodes: impl Iterator<Item = &'a str>, window: Window) {
+        if self.offsets.values().all(|clock| clock.periods.is_empty()) {
+            return;
+        }
+        for node in nodes {
+            let bound = if node == self.reference { 0 } else { self.skew };
+            let periods = &mut self.offsets.entry(node.to_owned()).or_default().periods;
+            if periods.is_empty() {
+                periods.push(ClockPeriod::new(-bound, bound, window));
+            }
+        }
+    }
+
     /// Offsets from different reference clocks cannot be compared, so those only widen `skew`.
     pub fn merge(&mut self, other: &ResultClocks) {
         self.skew = self.skew.max(other.skew);

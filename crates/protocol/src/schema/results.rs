@@ -5,10 +5,10 @@ use insitu_model::coverage::{
     Coverage, DeletedContent, Gap, GapReason, NodeCoverage, NodeStatus, Round,
 };
 use insitu_model::record::{
-    Certainty, ClockCorrection, Count, Estimate, EventId, Line, LineContent, LineIds, LineKey,
-    ListedFile, LogReadCause, NodeHealth, NodeReport, OwnedAlternative, OwnedReading, ParseDetails,
-    ParseResult, Part, Placement, Plan, Progress, Record, RoundStats, RunningQuery, Span, Stats,
-    Status, Summary, Trace,
+    Certainty, ClockCorrection, ClockPeriod, Count, Estimate, EventId, Line, LineContent, LineIds,
+    LineKey, ListedFile, LogReadCause, NodeHealth, NodeReport, OwnedAlternative, OwnedReading,
+    ParseDetails, ParseResult, Part, Placement, Plan, Progress, Record, ResultClocks, RoundStats,
+    RunningQuery, SavedClock, Span, Stats, Status, Summary, Trace,
 };
 use insitu_model::store::{SnapshotReport, StoreStatus};
 use insitu_model::timeline::{LoggedDuration, RecoveryEvidence};
@@ -172,8 +172,23 @@ tag_struct!(Summary {
     12: stats,
     13: plan,
     14: groups,
-    15: files;
-    clocks
+    15: files,
+    16: clocks
+});
+tag_struct!(ResultClocks {
+    1: skew,
+    2: reference,
+    3: offsets
+});
+tag_struct!(SavedClock {
+    1: periods,
+    2: runs,
+    3: slews
+});
+tag_struct!(ClockPeriod {
+    1: low,
+    2: high,
+    3: window
 });
 tag_struct!(ListedFile {
     1: generation,

@@ -6,9 +6,12 @@
 use super::{Manifest, NodeState, build_gap};
 use insitu_join::OffsetPeriod;
 use insitu_model::coverage::{Gap, GapReason};
+use insitu_model::record::ResultClocks;
+use insitu_model::request::Operation;
 use insitu_protocol::{LeafReport, NodeIndex, QueryAge};
 use insitu_query::Micros;
 use insitu_query::time::Window;
+use std::collections::BTreeMap;
 use std::collections::HashMap;
 
 const IMPLAUSIBLE_CLOCK_DETAIL: &str = "the node's clock is not measured and differs from the coordinator's by more than \
@@ -40,6 +43,28 @@ impl Manifest {
             time: self.session.resources.runtime.get_time(),
             query_age: self.session.leaf.measure_query_age(),
         });
+    }
+
+    /// See [`insitu_model::record::Summary::clocks`].
+    pub fn build_search_clocks(&self) -> Option<ResultClocks> {
+        let (config, request) = (&self.session.resources.config, self.session.get_request());
+        if !matches!(request.operation, Operation::Search { .. })
+            || request.options.clock_skew.is_some()
+        {
+            return None;
+        }
+        let nodes = self.session.get_nodes().iter().zip(&self.nodes);
+        let offsets = BTreeMap::from_iter(nodes.filter_map(|(node, state)| {
+            let offset = state.clock_offset.as_ref()?;
+            Some((node.name.clone(), offset.into()))
+        }));
+        (!offsets.is_empty() || config.clock_skew != ResultClocks::DEFAULT_SKEW).then(|| {
+            ResultClocks {
+                skew: config.clock_skew,
+                reference: config.node.clone(),
+                offsets,
+            }
+        })
     }
 
     /// The time of the snapshot of a counted node, on the coordinator's clock.

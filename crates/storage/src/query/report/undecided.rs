@@ -6,6 +6,7 @@ use crate::query::node_snapshot::NodeSnapshot;
 use crate::query::scan::ScanTask;
 use crate::query::select::selection::{Projection, Selection, Value};
 use crate::snapshot::log_file::LogFile;
+use foldhash::HashSet;
 use insitu_formats::Event;
 use insitu_formats::limits::MAX_FIELD_COUNT;
 use insitu_index::events::{LocatedEvent, TimeRange};
@@ -13,7 +14,8 @@ use insitu_logfiles::ReadError;
 use insitu_model::aggregate::{AggregateSpec, is_packed};
 use insitu_model::timeline::find_duration_readings;
 use insitu_query::filter::{Filter, Predicate, SourceFields, Target};
-use insitu_query::ids::{IdKinds, RankMask};
+use insitu_query::fingerprint_trace_id;
+use insitu_query::ids::{Id, IdKinds, RankMask};
 use insitu_query::number::{CommaMeaning, split_list};
 use insitu_query::time::Window;
 use std::ops::ControlFlow;
@@ -174,10 +176,40 @@ impl NodeSnapshot {
                     .any(|target| target.may_have_excess_values(event))
                     || projection.has_field_names() && event.fields.len() >= MAX_FIELD_COUNT
             };
-            event.has_excess_fields()
+            (filter.decide(event, file.get_fields()))
+                .is_none_or(|is_match| is_match && lacks_values())
+        };
+        self.report_excess_events(window, is_affected);
+    }
+
+    /// Call it after a lookup of the events with `ids`. It reads nothing unless an event of `window` is at the field limit.
+    pub(super) fn report_excess_ids(&self, ids: &[Id], window: Window) {
+        if ids.is_empty() || !self.has_excess_fields(window) {
+            return;
+        }
+        let fingerprints = HashSet::from_iter(ids.iter().map(|id| id.fingerprint));
+        let get_fingerprint = |id: &[u8]| fingerprint_trace_id(self.shared.fingerprint_seed, id);
+        self.report_excess_events(window, |_, located| {
+            let event = located.event;
+            Target::TraceId.may_have_excess_values(event) && {
+                let known = HashSet::from_iter(event.trace_ids().filter_map(get_fingerprint));
+                let words = (event.raw).split(|it| !it.is_ascii_alphanumeric() && *it != b'-');
+                (words.filter_map(get_fingerprint))
+                    .any(|it| fingerprints.contains(&it) && !known.contains(&it))
+            }
+        });
+    }
+
+    /// Adds a gap for each event of `window` that is at the field limit and `is_affected`.
+    fn report_excess_events(
+        &self,
+        window: Window,
+        is_affected: impl Fn(&LogFile, &LocatedEvent<'_, '_>) -> bool + Sync,
+    ) {
+        let is_affected = |file: &LogFile, located: &LocatedEvent<'_, '_>| {
+            located.event.has_excess_fields()
                 && window.contains(located.locator.time)
-                && (filter.decide(event, file.get_fields()))
-                    .is_none_or(|is_match| is_match && lacks_values())
+                && is_affected(file, located)
         };
         let tasks = self.list_excess_tasks(window);
         let cost = tasks.iter().map(ScanTask::estimate_cost).sum();

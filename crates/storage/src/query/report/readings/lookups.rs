@@ -128,6 +128,7 @@ impl NodeSnapshot {
 
     /// Call it after a lookup of the events with `ids`.
     pub(in crate::query) fn report_undecided_members(&self, ids: &[Id], window: Window) {
+        self.report_excess_ids(ids, window);
         let aspects = self.find_unreported_aspects(window) & !Aspects::SERVICE;
         if aspects != 0 && !ids.is_empty() {
             let fingerprints = Vec::from_iter(ids.iter().map(|id| id.fingerprint));
