@@ -21,7 +21,7 @@ impl RouteChecker for Resources {
     fn check_route(&self, route: Route) -> BoxFuture<'_, bool> {
         let check = async move {
             loop {
-                match send_route_check(self, route, None).await {
+                match send_route_check(self, route).await {
                     Err(GapReason::Stalled) => {}
                     result => return result.is_ok(),
                 }
@@ -71,41 +71,39 @@ impl RouteChecker for Resources {
     }
 }
 
-/// Whether `coordinator` refuses connections, or has no session of `query_id`. A silent one may still run that query.
+/// Whether `coordinator` refuses connections, or has no session of `query_id`. One that is silent, or whose channel breaks, may
+/// still run that query.
 pub(super) async fn has_query_ended(
     resources: &Resources,
     coordinator: NodeIndex,
     query_id: u64,
 ) -> bool {
-    let is_refused = async || {
-        let result = send_route_check(resources, Route::new_direct(coordinator), Some(query_id));
-        result.await == Err(GapReason::Unreachable)
+    let inventory = resources.verifier.get_inventory();
+    let mut wire = match resources.open_wire(&inventory, coordinator).await {
+        Ok(wire) => wire,
+        Err(reason) => return reason == GapReason::Unreachable,
     };
-    // The first check may use a connection that an outage has broken.
-    is_refused().await && is_refused().await
+    let check = Hello::RouteCheck {
+        forward_to: None,
+        nodes: Vec::new(),
+        query_id: Some(query_id),
+    };
+    wire.writer.send(&check).await.is_ok()
+        && matches!(wire.reader.receive().await, Ok(ToCaller::Refusal(_)))
 }
 
 /// Fails with [`GapReason::Stalled`] if the connection times out.
-async fn send_route_check(
-    resources: &Resources,
-    route: Route,
-    query_id: Option<u64>,
-) -> Result<(), GapReason> {
+async fn send_route_check(resources: &Resources, route: Route) -> Result<(), GapReason> {
     let inventory = resources.verifier.get_inventory();
     let first_hop = route.get_first_hop();
     let mut wire = resources.open_wire(&inventory, first_hop).await?;
-    let forward_to = route.forwarder.map(|_| route.node);
-    let nodes = Vec::new();
-    wire.writer
-        .send(&Hello::RouteCheck {
-            forward_to,
-            nodes,
-            query_id,
-        })
-        .await?;
-    if let ToCaller::Refusal(reason) = wire.reader.receive().await? {
-        return Err(reason);
-    }
+    let check = Hello::RouteCheck {
+        forward_to: route.forwarder.map(|_| route.node),
+        nodes: Vec::new(),
+        query_id: None,
+    };
+    wire.writer.send(&check).await?;
+    wire.reader.receive::<ToCaller>().await?;
     resources.peers.record_answer(first_hop, route.node);
     Ok(())
 }

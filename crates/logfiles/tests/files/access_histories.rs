@@ -261,7 +261,7 @@ fn backup_restores_the_group_of_a_moved_log_and_closes_no_other() {
         let view = describe_view(&logs, &open_catalog(&logs, &sources), "default");
         assert!(!view.contains("late.log"), "{view}");
         // The operator takes the path out of its group.
-        let catalog = restore_catalog(&logs, &["other.log partner", "archive/*"], &backup, false);
+        let catalog = restore_catalog(&logs, &["unused.log partner", "archive/*"], &backup, false);
         let all_files = "archive/late.log archive/other.log archive/saved.log";
         assert_views(&logs, &catalog, ["", all_files]);
     }
