@@ -7,8 +7,21 @@ use insitu_model::record::{Record, Summary};
 use insitu_model::request::{Operation, Options, Request};
 use insitu_query::time::Window;
 use insitu_testkit::{Grouping, Query};
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::path::Path;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
+use tokio::sync::oneshot;
+
+const DIGEST_NICE: i32 = 19;
+
+/// On the runtime's threads, hashing and freeing one query's lines would count towards the time of other queries.
+static DIGEST_THREADS: LazyLock<ThreadPool> = LazyLock::new(|| {
+    let lower_priority =
+        |_| _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), DIGEST_NICE);
+    let builder = ThreadPoolBuilder::new().thread_name(|_| "digest".into());
+    (builder.start_handler(lower_priority).build()).expect("the digest threads start")
+});
 
 pub struct ReceivedRevision {
     pub records: Vec<Record>,
@@ -22,6 +35,23 @@ pub struct Connection {
     client: insitu_client::Client,
     /// For the options that a `Query` does not set.
     options: Options,
+}
+
+/// Frees the records of `revision` without waiting for the end of its query.
+fn start_digest(revision: ReceivedRevision) -> oneshot::Receiver<Observation> {
+    let (sender, receiver) = oneshot::channel();
+    let is_empty = revision.records.is_empty();
+    let digest = move || {
+        let observation =
+            Observation::from_records(revision.records, revision.summary, revision.elapsed);
+        sender.send(observation).ok();
+    };
+    // A scan without matches starts again at its end, so it must not queue.
+    match is_empty {
+        true => digest(),
+        false => DIGEST_THREADS.spawn(digest),
+    }
+    receiver
 }
 
 impl Connection {
@@ -43,16 +73,20 @@ impl Connection {
 
     /// Each observed time runs from `start` until that revision's summary has arrived.
     pub async fn collect_revisions(&self, query: &Query, start: Instant) -> Revisions {
-        let (received, result) = match self.create_request(query) {
-            Ok(request) => self.receive_revisions(request, start).await,
-            Err(error) => (Vec::new(), Err(error)),
+        let mut digests = Vec::new();
+        let result = match self.create_request(query) {
+            Ok(request) => {
+                let visit = |revision| digests.push(start_digest(revision));
+                self.visit_revisions(request, start, visit).await
+            }
+            Err(error) => Err(error),
         };
-        // Digests are computed last, so that they delay no later revision.
-        let digest = |revision: ReceivedRevision| {
-            Observation::from_records(revision.records, revision.summary, revision.elapsed)
-        };
+        let mut observations = Vec::new();
+        for digest in digests {
+            observations.push(digest.await.expect("a panic of a digest aborts"));
+        }
         Revisions {
-            observations: received.into_iter().map(digest).collect(),
+            observations,
             error: result.err().map(|error| format!("{error:#}")),
         }
     }
@@ -63,21 +97,30 @@ impl Connection {
         request: Request,
         start: Instant,
     ) -> (Vec<ReceivedRevision>, Result<()>) {
-        let mut response = self.client.run(request);
         let mut revisions = Vec::new();
+        let result = (self.visit_revisions(request, start, |it| revisions.push(it))).await;
+        (revisions, result)
+    }
+
+    async fn visit_revisions(
+        &self,
+        request: Request,
+        start: Instant,
+        mut visit: impl FnMut(ReceivedRevision),
+    ) -> Result<()> {
+        let mut response = self.client.run(request);
         let mut records = Vec::new();
-        loop {
-            match response.next_record().await {
-                Ok(Some(Record::Summary(summary))) => revisions.push(ReceivedRevision {
+        while let Some(record) = response.next_record().await? {
+            match record {
+                Record::Summary(summary) => visit(ReceivedRevision {
                     records: std::mem::take(&mut records),
                     summary: *summary,
                     elapsed: start.elapsed(),
                 }),
-                Ok(Some(record)) => records.push(record),
-                Ok(None) => return (revisions, Ok(())),
-                Err(error) => return (revisions, Err(error.into())),
+                record => records.push(record),
             }
         }
+        Ok(())
     }
 
     fn create_request(&self, query: &Query) -> Result<Request> {
