@@ -9,7 +9,7 @@ use nix::time::{ClockId, clock_gettime};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, SystemTime};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 /// Timers are tokio's, which a simulation can pause.
 pub trait Runtime: Send + Sync {
@@ -45,6 +45,9 @@ pub enum JobKind {
     /// A call to the log store, which blocks for as long as the disk does, and reports to this [`Work`].
     Store(Arc<Work>),
     Compute,
+    /// Like `Compute`, for a query that has its useful answer. It gives way to other jobs on an agent, and a client runs
+    /// one at a time.
+    Completion,
     /// A short write to the state directory that replies wait for. It shares no user's budget or slots.
     StateWrite,
 }
@@ -103,11 +106,17 @@ impl Runtime for SystemRuntime {
 
     fn spawn_blocking(&self, kind: JobKind, job: Box<dyn FnOnce() + Send>) {
         let Some(scheduler) = &self.scheduler else {
-            return drop(tokio::task::spawn_blocking(job));
+            return match kind {
+                JobKind::Completion => spawn_in_turn(job),
+                _ => drop(tokio::task::spawn_blocking(job)),
+            };
         };
         let work = match kind {
             JobKind::Store(work) => work,
             JobKind::Compute => Arc::default(),
+            JobKind::Completion => {
+                Arc::new(Work::for_user("query completions").limit_urgency(Duration::ZERO))
+            }
             JobKind::StateWrite => Arc::new(Work::for_user("state directory")),
         };
         // A job may wake a task or start one.
@@ -120,6 +129,18 @@ impl Runtime for SystemRuntime {
             tracing::error!(%error, "cannot start a thread");
         }
     }
+}
+
+/// Runs `job` after the earlier such jobs of all clients in this process, so that together they take at most one core.
+fn spawn_in_turn(job: Box<dyn FnOnce() + Send>) {
+    static TURN: Semaphore = Semaphore::const_new(1);
+    tokio::spawn(async move {
+        let permit = TURN.acquire().await;
+        tokio::task::spawn_blocking(move || {
+            let _permit = permit;
+            job();
+        });
+    });
 }
 
 /// Starts `job` at once. A panic in it becomes [`GapReason::Failed`].

@@ -5,7 +5,7 @@ use foldhash::HashMap;
 use std::time::{Duration, Instant};
 
 /// The CPU time that one work gets at normal priority.
-pub(crate) const WORK_BUDGET: Duration = Duration::from_millis(100);
+pub const WORK_BUDGET: Duration = Duration::from_millis(100);
 /// The normal priority would shorten a work that needs this many times `WORK_BUDGET` by little.
 const LONG_WORK_FACTOR: f64 = 5.0;
 /// Less CPU time is mostly the cost of a work's start, and says nothing about its rest.

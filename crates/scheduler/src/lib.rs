@@ -31,7 +31,7 @@ mod tasks;
 mod threads;
 mod work;
 
-pub use budget::demote_long_work;
+pub use budget::{WORK_BUDGET, demote_long_work};
 pub use cost_limit::{is_cost_exceeded, run_within_cost, try_charge_cost};
 pub use host_load::{read_host_load, read_process_cpu_time};
 pub use os_thread::{ThreadTimes, ThreadWatch, read_thread_times, set_kernel_slice};

@@ -16,13 +16,15 @@ use crate::leaf::encode_task;
 use crate::liveness::Contact;
 use crate::operators::probe::Probe;
 use crate::resources::Resources;
+use crate::resources::admission::UrgentQuery;
 use crate::session::table::URGENT_ACTIVITY_TIMEOUT;
 use crate::session::{Refusal, Session};
+use futures::future::join;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::{Count, Record, Stats, Status, Summary};
 use insitu_model::request::Request;
 use insitu_protocol::runtime::{run_until, run_with};
-use insitu_protocol::timeouts::YOUNG_QUERY_AGE;
+use insitu_protocol::timeouts::{URGENT_PERIOD, YOUNG_QUERY_AGE};
 use insitu_protocol::{BASE_LEVEL, NodeIndex, ToClient, Urgency};
 use insitu_query::lazy_regex::LazyRegex;
 use std::sync::Arc;
@@ -41,7 +43,7 @@ pub(crate) async fn run_query(
     session: &Arc<Session>,
     output: &ResultWriter,
     contact: &Arc<Contact>,
-    started: Instant,
+    (started, urgent_query): (Instant, UrgentQuery),
     silent_nodes: &[NodeIndex],
     may_decline: bool,
 ) {
@@ -67,7 +69,12 @@ pub(crate) async fn run_query(
         contact,
         &context.completion,
     ));
-    run_with(run_passes(&context, &mut calls), &mut keepalive).await;
+    let end_urgency = async {
+        run_until(context.useful_answer.notified(), sleep(URGENT_PERIOD)).await;
+        drop(urgent_query);
+    };
+    let side_effects = join(&mut keepalive, end_urgency);
+    run_with(run_passes(&context, &mut calls), side_effects).await;
     // The summary leaves before the end of the query is sent to the other nodes.
     output.wait_until_empty().await;
 }
@@ -116,6 +123,9 @@ async fn run_passes(context: &Context<'_>, calls: &mut Calls) {
         }
         pending_nodes.retain(|&node| !is_narrowed || calls.nodes.is_pending(node));
         calls.finish_pass(pending_nodes, stalled_nodes);
+        if calls.nodes.get_urgency() == Urgency::Background {
+            context.useful_answer.notify_one();
+        }
         calls.release_sent_lines(context.output);
         calls.skips_slow_previews = has_full_page && !is_narrowed;
         let sent = &calls.sent_revision;
@@ -269,8 +279,14 @@ async fn wait_for_next_pass(
             () = sleep_until(deadline) => {}
         }
     }
-    // The rounds after the deadline have little time.
-    calls.urgency = Some(Urgency::Urgent);
+    // The rounds after the deadline have little time. If they lose nodes, the client falls back on an earlier revision.
+    let is_urgent = context.is_interrupted() || last.is_narrowed;
+    calls.urgency = Some(
+        match is_urgent || context.started.elapsed() < YOUNG_QUERY_AGE {
+            true => Urgency::Urgent,
+            false => calls.nodes.get_urgency(),
+        },
+    );
     CutRule::Complete
 }
 

@@ -1,7 +1,7 @@
 //! The coordinator's last join, which stands while the late nodes add no tuple.
 
 use super::pass::Pass;
-use crate::operators::join_partition::{Join, borrow_batches, join_batches};
+use crate::operators::join_partition::{Join, borrow_batches, join_in_jobs};
 use bytes::Bytes;
 use insitu_join::JoinResult;
 use insitu_model::coverage::GapReason;
@@ -18,7 +18,7 @@ pub(super) struct KeptJoin {
 }
 
 impl<'a> Pass<'a> {
-    /// [`join_batches`] on the coordinator, unless an earlier pass has joined the same input.
+    /// [`join_in_jobs`] on the coordinator, unless an earlier pass has joined the same input.
     pub fn join_once(
         &self,
         join: Join,
@@ -26,6 +26,7 @@ impl<'a> Pass<'a> {
     ) -> impl Future<Output = Result<JoinResult, GapReason>> + use<'a> {
         let context = self.context;
         let may_keep = self.is_repeatable() && self.request.operation.get_aggregate().is_none();
+        let is_completion = self.is_completion();
         batches.sort_by_key(|batch| batch.header.node);
         async move {
             let encoded_join = encode(&join);
@@ -35,7 +36,7 @@ impl<'a> Pass<'a> {
             });
             let result = match kept {
                 Some(kept) => kept.result,
-                None => join_batches(context.session, join, batches.clone()).await?,
+                None => join_in_jobs(context.session, join, batches.clone(), is_completion).await?,
             };
             if may_keep && result.winners.len() <= MAX_KEPT_WINNERS {
                 *context.kept_join.lock() = Some(KeptJoin {

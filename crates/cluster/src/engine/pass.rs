@@ -22,13 +22,15 @@ use insitu_model::timeline::UndecidedLines;
 use insitu_protocol::runtime::{run_until, to_duration};
 use insitu_protocol::timelines::TimelinePage;
 use insitu_protocol::timeouts::{LATE_ROUND_TIMEOUT, REPEATED_SCAN_TIMEOUT};
-use insitu_protocol::{FEATURE_LEVEL, Frame, Losses, NodeIndex, Resume, ResumeCursor, ToClient};
+use insitu_protocol::{
+    FEATURE_LEVEL, Frame, Losses, NodeIndex, Resume, ResumeCursor, ToClient, Urgency,
+};
 use insitu_query::Micros;
 use parking_lot::Mutex;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
 pub(super) const PROGRESS_PERIOD: Duration = Duration::from_millis(500);
@@ -39,6 +41,8 @@ const RECORDS_PER_MESSAGE: usize = 500;
 const MESSAGE_BYTES: usize = 1 << 20;
 /// Besides a merged aggregate, a pass holds the next reply or the ranking of the groups.
 const COPIES_PER_AGGREGATE: usize = 3;
+/// The longest that one pass of a completion waits for new queries in all, so that a steady load does not starve it.
+const MAX_YIELD_DURATION: Duration = Duration::from_secs(1);
 
 /// What all passes of a query share.
 pub(super) struct Context<'a> {
@@ -62,6 +66,8 @@ pub(super) struct Context<'a> {
     pub early_revisions: Mutex<EarlyRevisions>,
     /// See [`crate::fanout::keep_sessions_alive`].
     pub completion: Notify,
+    /// A pass has covered all healthy nodes.
+    pub useful_answer: Notify,
     /// See [`Pass::restart`].
     pub restart: Notify,
 }
@@ -101,6 +107,8 @@ pub(super) struct Pass<'a> {
     /// Present once the pass has sized a page, until [`Pass::release_page_share`].
     page_share: Mutex<Option<PageShare>>,
     reply_reservation: Reservation,
+    /// What is left of [`MAX_YIELD_DURATION`].
+    yield_duration: Duration,
 }
 
 /// The stage's share of the summary.
@@ -145,8 +153,13 @@ impl<'a> Context<'a> {
             kept_join: Mutex::default(),
             early_revisions: Mutex::default(),
             completion: Notify::new(),
+            useful_answer: Notify::new(),
             restart: Notify::new(),
         }
+    }
+
+    pub fn is_interrupted(&self) -> bool {
+        self.interrupt.is_cancelled()
     }
 
     /// Whether the query has reached its deadline or was interrupted.
@@ -272,10 +285,28 @@ impl<'a> Pass<'a> {
             page_share: Mutex::default(),
             reply_reservation: (session.resources.get_budget(Purpose::Retained))
                 .create_empty_reservation(),
+            yield_duration: MAX_YIELD_DURATION,
         };
         pass.set_total(0);
         pass.summary.returned_count = resume.map_or(0, |resume| resume.returned_count);
         pass
+    }
+
+    /// Whether the query has its useful answer, and this pass only adds sick nodes.
+    pub fn is_completion(&self) -> bool {
+        self.calls.urgency == Some(Urgency::Background)
+    }
+
+    /// In a completion, waits while this coordinator has urgent queries. Call it before each piece of work.
+    pub async fn yield_to_urgent_queries(&mut self) {
+        // An urgent query may wait for that memory.
+        if self.is_completion() && !self.aggregate_memory.is_reserved() {
+            let started = Instant::now();
+            let admission = &self.session.resources.admission;
+            let wait = timeout(self.yield_duration, admission.wait_for_urgent_queries());
+            run_until(wait, self.context.interrupt.cancelled()).await;
+            self.yield_duration = self.yield_duration.saturating_sub(started.elapsed());
+        }
     }
 
     pub fn reserve_memory(

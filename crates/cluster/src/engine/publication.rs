@@ -41,6 +41,7 @@ pub(super) enum Publication {
 impl Pass<'_> {
     /// Whether the client gets the records of this pass. Call it before each one.
     pub async fn may_emit(&mut self) -> bool {
+        self.yield_to_urgent_queries().await;
         self.confirm_checks().await && self.decide_publication() == Publication::Sent
     }
 

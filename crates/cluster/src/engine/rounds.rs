@@ -35,6 +35,7 @@ impl Pass<'_> {
     /// then its range for the rest of the pass.
     /// Each node gets an empty argument.
     pub async fn scan<O: Operator>(&mut self, operator: O) -> Reply<O::Output> {
+        self.yield_to_urgent_queries().await;
         self.has_first_round = true;
         let mut request = RoundRequest {
             round: match O::ROUND {
@@ -165,6 +166,7 @@ impl Pass<'_> {
         arguments: impl IntoIterator<Item = (NodeIndex, O::Argument)>,
         is_oversized: fn(&Block) -> bool,
     ) -> (Reply<O::Output>, Vec<Vec<NodeIndex>>, Vec<NodeIndex>) {
+        self.yield_to_urgent_queries().await;
         let mode = match std::mem::replace(&mut self.has_first_round, true) {
             true => CallMode::Later,
             false => CallMode::First,

@@ -14,7 +14,7 @@ use insitu_protocol::runtime::{run_with, to_duration};
 use insitu_protocol::{Block, CallMode};
 use insitu_query::Micros;
 use insitu_query::time::{Window, format_duration};
-use insitu_scheduler::run_within_cost;
+use insitu_scheduler::{Priority, WORK_BUDGET, run_within_cost};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -309,7 +309,7 @@ impl<O: Operator> Scan<O> {
         if std::mem::take(&mut self.has_assumptions) {
             return self.finish_scan(leaf, window);
         }
-        let mut has_cost_limit = false;
+        let (mut has_cost_limit, mut may_yield) = (false, false);
         let slicer = self.slicer.get_or_insert_with(|| {
             if !self.is_repeated {
                 leaf.allow_assumptions();
@@ -324,8 +324,13 @@ impl<O: Operator> Scan<O> {
             };
             let index_use = IndexUse::from_query(leaf, &self.operator);
             // Beside a repeated scan, a later round could use the incomplete selection of a stopped slice.
-            has_cost_limit = matches!(index_use, IndexUse::Scan)
-                && !(self.is_repeated && self.slicing == Slicing::Growing);
+            let may_stop = !(self.is_repeated && self.slicing == Slicing::Growing);
+            has_cost_limit = may_stop && matches!(index_use, IndexUse::Scan);
+            // A user's first regex gets its first page at the normal priority. Eight would take seconds of a saturated host.
+            may_yield = may_stop
+                && leaf.statement.has_regex()
+                && leaf.start.parameters.user_share > 0
+                && !leaf.work.is_long();
             Slicer::new(
                 self.slicing,
                 &extents,
@@ -338,9 +343,13 @@ impl<O: Operator> Scan<O> {
         let timeout = to_duration(leaf.request.options.timeout);
         let max_cost = match has_cost_limit {
             true => MAX_FIRST_SLICE_COST.min(timeout / FIRST_SLICES_PER_TIMEOUT),
+            false if may_yield => WORK_BUDGET.mul_f64(slicer.get_finished_share()),
             false => Duration::MAX,
         };
         let Some(reply) = run_within_cost(max_cost, read) else {
+            if may_yield {
+                leaf.work.demote(Priority::Low);
+            }
             leaf.drop_selections(|selection| selection.key.filter_hash.is_none());
             leaf.has_costly_scan.store(true, Relaxed);
             self.slicer = None;

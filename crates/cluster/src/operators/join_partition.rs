@@ -156,6 +156,16 @@ pub(crate) async fn join_batches(
     join: Join,
     batches: Vec<Frame>,
 ) -> Result<JoinResult, GapReason> {
+    join_in_jobs(session, join, batches, false).await
+}
+
+/// [`join_batches`], whose jobs are of the kind [`JobKind::Completion`] if `is_completion`.
+pub(crate) async fn join_in_jobs(
+    session: &Session,
+    join: Join,
+    batches: Vec<Frame>,
+    is_completion: bool,
+) -> Result<JoinResult, GapReason> {
     let thread_count = count_useful_threads(&borrow_batches(&batches))
         .min(session.resources.config.limits.borrow().join_thread_count)
         .max(1);
@@ -179,9 +189,11 @@ pub(crate) async fn join_batches(
     });
     let jobs: Vec<_> = std::iter::repeat_n(join_share, thread_count)
         .map(|join_share| {
-            run_blocking(&*session.resources.runtime, JobKind::Compute, move || {
-                join_share()
-            })
+            let kind = match is_completion {
+                true => JobKind::Completion,
+                false => JobKind::Compute,
+            };
+            run_blocking(&*session.resources.runtime, kind, move || join_share())
         })
         .collect();
     let mut result = JoinResult::default();

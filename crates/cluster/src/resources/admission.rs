@@ -4,6 +4,7 @@ use crate::config::Limits;
 use insitu_memory::{Budget, MemoryPool, Purpose};
 use insitu_protocol::timeouts::MAX_POLL_PERIOD;
 use std::sync::Arc;
+use tokio::sync::watch;
 
 /// Hedges on a busy node can ask for hundreds of such scans, each with its own thread and buffers.
 const MAX_PARTITION_SCANS: u64 = 4;
@@ -24,7 +25,18 @@ pub(crate) struct Admission {
     pub span_reads: Budget,
     /// One unit for each query that this node coordinates, and keeps although its client does not read.
     paused_clients: Budget,
+    /// The number of [`UrgentQuery`] guards.
+    urgent_count: watch::Sender<usize>,
     memory: Arc<MemoryPool>,
+}
+
+/// While it exists, the completions of the other queries on its coordinator wait.
+pub(crate) struct UrgentQuery(watch::Sender<usize>);
+
+impl Drop for UrgentQuery {
+    fn drop(&mut self) {
+        self.0.send_modify(|count| *count -= 1);
+    }
 }
 
 impl Admission {
@@ -36,6 +48,7 @@ impl Admission {
             span_pages: Budget::create_semaphore(0, 0),
             span_reads: Budget::create_semaphore(0, 0),
             paused_clients: Budget::create_semaphore(MAX_PAUSED_CLIENTS, 0),
+            urgent_count: watch::Sender::default(),
             memory,
         };
         admission.apply_limits(limits);
@@ -53,6 +66,17 @@ impl Admission {
             limits.max_running_scans.max(1) as u64,
             limits.max_queries.saturating_mul(WAITING_SCANS_PER_QUERY),
         );
+    }
+
+    pub fn add_urgent_query(&self) -> UrgentQuery {
+        self.urgent_count.send_modify(|count| *count += 1);
+        UrgentQuery(self.urgent_count.clone())
+    }
+
+    /// Returns once this node coordinates no [`UrgentQuery`].
+    pub async fn wait_for_urgent_queries(&self) {
+        let mut counts = self.urgent_count.subscribe();
+        counts.wait_for(|&count| count == 0).await.ok();
     }
 
     /// Returns once the query `query_id`, whose client does not read, must end. That client can resume it later.

@@ -120,12 +120,14 @@ pub(super) async fn serve_client(
                     output.try_send(ToClient::Relays(offer));
                 }
                 let contact = contact.clone();
+                // Completions that are ahead of it in the engine threads' queue must already give way.
+                let urgent_query = resources.admission.add_urgent_query();
                 let run = async move {
                     run_query(
                         &attachment.session,
                         &output,
                         &contact,
-                        started,
+                        (started, urgent_query),
                         &silent_nodes,
                         hedge.may_decline,
                     )

@@ -185,7 +185,8 @@ impl Runtime for Process {
         let reference = self.job_references.clone();
         self.spawn(Box::pin(async move {
             let _reference = reference;
-            if matches!(kind, JobKind::Compute) && !compute_latency.is_zero() {
+            if matches!(kind, JobKind::Compute | JobKind::Completion) && !compute_latency.is_zero()
+            {
                 sleep(compute_latency).await;
             }
             while let JobKind::Store(work) = &kind
