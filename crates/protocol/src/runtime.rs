@@ -185,3 +185,38 @@ pub async fn run_with<T>(future: impl Future<Output = T>, side_effect: impl Futu
         output = async { side_effect.await; std::future::pending().await } => output,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::sync::mpsc::channel;
+
+    #[tokio::test]
+    async fn client_runs_one_completion_job_at_a_time_and_other_jobs_beside_it() {
+        let runtime = SystemRuntime {
+            clock_offset: 0,
+            scheduler: None,
+            engine_threads: None,
+        };
+        let (release, released) = channel();
+        let (log, entries) = channel();
+        let (start_sender, started) = oneshot::channel();
+        let first_log = log.clone();
+        let first = run_blocking(&runtime, JobKind::Completion, move || {
+            start_sender.send(()).unwrap();
+            released.recv().unwrap();
+            first_log.send("first").unwrap();
+        });
+        started.await.unwrap();
+        let start_job = |kind, name| {
+            let log = log.clone();
+            run_blocking(&runtime, kind, move || log.send(name).unwrap())
+        };
+        let second = start_job(JobKind::Completion, "second");
+        start_job(JobKind::Compute, "new").await.unwrap();
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        release.send(()).unwrap();
+        first.await.and(second.await).unwrap();
+        assert!(entries.try_iter().eq(["new", "first", "second"]));
+    }
+}

@@ -8,11 +8,13 @@ use insitu_model::record::Line;
 use insitu_protocol::delivery::Delivery;
 use insitu_protocol::runtime::{JobKind, Runtime, run_blocking};
 use insitu_protocol::timelines::{TimelinePage, visit_lines};
+use insitu_protocol::timeouts::YOUNG_QUERY_AGE;
 use insitu_protocol::{Frame, FrameKind, NodeIndex, WireError};
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 /// A page's first bytes of text are decoded in less time than it takes to move them to another core's cache and back.
 const MAX_INLINE_TEXT_BYTES: usize = 512 << 10;
@@ -23,6 +25,7 @@ type Decoding = BoxFuture<'static, Result<FrameLines, WireError>>;
 
 pub(super) struct ReceivedLines {
     runtime: Arc<dyn Runtime>,
+    created: Instant,
     /// By the number of their group.
     frames: BTreeMap<u32, Vec<Frame>>,
     /// The same for the frames that have arrived since the last page, which the next one usually has.
@@ -56,6 +59,24 @@ pub(super) struct PageLines {
     pub(super) by_trace: HashMap<u64, Vec<Vec<Line>>>,
     /// Of the nodes that have lines.
     pub(super) node_indexes: HashMap<CompactString, NodeIndex>,
+    /// Those that an earlier revision had too, in a query that is no longer young. They are not decoded yet.
+    pub(super) repeated_frames: Vec<Frame>,
+}
+
+impl PageLines {
+    pub(super) fn decode_repeated_frames(&mut self) -> Result<(), WireError> {
+        for frame in std::mem::take(&mut self.repeated_frames) {
+            self.add_frame_lines(decode_frame(frame)?);
+        }
+        Ok(())
+    }
+
+    fn add_frame_lines(&mut self, frame: FrameLines) {
+        self.node_indexes.extend(frame.nodes);
+        for (fingerprint, part) in frame.by_trace {
+            self.by_trace.entry(fingerprint).or_default().push(part);
+        }
+    }
 }
 
 impl ReceivedLines {
@@ -65,6 +86,7 @@ impl ReceivedLines {
     pub fn new(runtime: Arc<dyn Runtime>) -> ReceivedLines {
         ReceivedLines {
             runtime,
+            created: Instant::now(),
             frames: BTreeMap::new(),
             decodings: BTreeMap::new(),
             text_bytes: 0,
@@ -123,12 +145,16 @@ impl ReceivedLines {
         &mut self,
         page: &TimelinePage,
     ) -> BoxFuture<'static, Result<PageLines, WireError>> {
-        let mut decodings = Vec::new();
+        let (mut decodings, mut lines) = (Vec::new(), PageLines::default());
         for group in BTreeSet::from_iter(&page.line_groups) {
             if let Some(started) = self.decodings.remove(group) {
                 decodings.extend(started);
             } else if let Some(frames) = self.frames.get(group).cloned() {
-                decodings.extend(frames.into_iter().map(|frame| self.start_decoding(frame)));
+                if self.created.elapsed() < YOUNG_QUERY_AGE {
+                    decodings.extend(frames.into_iter().map(|frame| self.start_decoding(frame)));
+                } else {
+                    lines.repeated_frames.extend(frames);
+                }
             } else {
                 return ready(Err(WireError::Malformed)).boxed();
             }
@@ -137,13 +163,9 @@ impl ReceivedLines {
         self.frames.retain(|group, _| kept_groups.contains(group));
         self.decodings.clear();
         self.text_bytes = 0;
-        async {
-            let mut lines = PageLines::default();
+        async move {
             for frame in try_join_all(decodings).await? {
-                lines.node_indexes.extend(frame.nodes);
-                for (fingerprint, part) in frame.by_trace {
-                    lines.by_trace.entry(fingerprint).or_default().push(part);
-                }
+                lines.add_frame_lines(frame);
             }
             Ok(lines)
         }

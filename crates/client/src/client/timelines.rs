@@ -28,6 +28,9 @@ use std::sync::Arc;
 /// Fewer lines are stitched in less time than it takes to move them to another core's cache and back.
 const MIN_LINES_PER_THREAD: usize = 600;
 
+/// The lines are in one part for each frame.
+type WinnerLines = (Winner, Vec<Vec<Line>>);
+
 struct TimelineBuilder {
     page: TimelinePage,
     statement: Arc<Statement>,
@@ -48,6 +51,46 @@ pub(super) async fn build_traces(
     lines: impl Future<Output = Result<PageLines, WireError>>,
 ) -> Result<Vec<(u64, Trace)>, WireError> {
     let mut lines = lines.await?;
+    if !lines.repeated_frames.is_empty() {
+        let (request, coordinator) = (request.clone(), coordinator.to_owned());
+        let build_page = move || {
+            lines.decode_repeated_frames()?;
+            let winners = take_winner_lines(&page, &mut lines);
+            let builder = create_builder(
+                (&request, &coordinator),
+                statement,
+                page,
+                lines.node_indexes,
+            );
+            Ok(builder.order_traces(&request, builder.build_share(winners)))
+        };
+        let job = run_blocking(runtime, JobKind::Completion, build_page);
+        return job.await.map_err(|_| WireError::Malformed)?;
+    }
+    let winners = take_winner_lines(&page, &mut lines);
+    let shares = split_into_shares(winners, MIN_LINES_PER_THREAD, |(_, parts)| {
+        count_lines(parts)
+    });
+    let builder = Arc::new(create_builder(
+        (request, coordinator),
+        statement,
+        page,
+        lines.node_indexes,
+    ));
+    let share_builder = builder.clone();
+    let traces = run_shares(runtime, shares, move |share| {
+        share_builder.build_share(share)
+    })
+    .await?;
+    Ok(builder.order_traces(request, traces.into_iter().flatten().collect()))
+}
+
+fn create_builder(
+    (request, coordinator): (&Request, &str),
+    statement: Arc<Statement>,
+    page: TimelinePage,
+    node_indexes: HashMap<CompactString, NodeIndex>,
+) -> TimelineBuilder {
     let trace_id = match &request.operation {
         Operation::Trace { trace_id } => statement.fields.ids.normalize_key(trace_id.as_bytes()),
         _ => None,
@@ -59,53 +102,24 @@ pub(super) async fn build_traces(
     let clocks = (request.options.clock_skew.is_none()).then(|| ResultClocks {
         skew: page.matcher.clocks.skew,
         reference: coordinator.to_owned(),
-        offsets: lines.node_indexes.iter().filter_map(list_periods).collect(),
+        offsets: node_indexes.iter().filter_map(list_periods).collect(),
     });
-    let builder = TimelineBuilder {
+    TimelineBuilder {
         clocks: PageClocks(clocks.map(Arc::new)),
         page,
         statement,
         trace_id,
         max_events: request.options.max_timeline_events as usize,
-        node_indexes: lines.node_indexes,
-    };
+        node_indexes,
+    }
+}
+
+fn take_winner_lines(page: &TimelinePage, lines: &mut PageLines) -> Vec<WinnerLines> {
     let take_lines = |winner: &Winner| {
         let own_lines = lines.by_trace.remove(&winner.fingerprint);
         (*winner, own_lines.unwrap_or_default())
     };
-    let winners = builder.page.winners.iter().map(take_lines).collect();
-    let shares = split_into_shares(winners, MIN_LINES_PER_THREAD, |(_, parts)| {
-        count_lines(parts)
-    });
-    let builder = Arc::new(builder);
-    let share_builder = builder.clone();
-    let build_share = move |winners: Vec<(Winner, Vec<Vec<Line>>)>| {
-        let traces = winners.into_iter().flat_map(|(winner, parts)| {
-            let mut lines = Vec::with_capacity(count_lines(&parts));
-            parts.into_iter().for_each(|part| lines.extend(part));
-            repeat(winner).zip(share_builder.build_winner(winner, lines))
-        });
-        traces.collect::<Vec<_>>()
-    };
-    let mut traces = Vec::from_iter(
-        run_shares(runtime, shares, build_share)
-            .await?
-            .into_iter()
-            .flatten(),
-    );
-    let get_rank = |winner: &Winner, trace: &Trace| winner.sort_key.unwrap_or(trace.match_time);
-    traces.sort_by(|(left_winner, left), (right_winner, right)| {
-        let left = (get_rank(left_winner, left), &*left.trace_id);
-        (request.options).compare_traces(left, (get_rank(right_winner, right), &right.trace_id))
-    });
-    // The ties of the cursor that the user has are dropped by their fingerprints, since a loss can change an ID.
-    if let Some(ResumeCursor::Trace { match_time, .. }) = builder.page.cursor {
-        traces.retain(|(winner, trace)| get_rank(winner, trace) <= match_time);
-    }
-    let traces = traces.into_iter().take(builder.page.max_count as usize);
-    Ok(Vec::from_iter(
-        traces.map(|(winner, trace)| (winner.fingerprint, trace)),
-    ))
+    page.winners.iter().map(take_lines).collect()
 }
 
 fn count_lines(parts: &[Vec<Line>]) -> usize {
@@ -131,6 +145,34 @@ async fn run_shares<T: Send + 'static, R: Send + 'static>(
 }
 
 impl TimelineBuilder {
+    fn build_share(&self, winners: Vec<WinnerLines>) -> Vec<(Winner, Trace)> {
+        let traces = winners.into_iter().flat_map(|(winner, parts)| {
+            let mut lines = Vec::with_capacity(count_lines(&parts));
+            parts.into_iter().for_each(|part| lines.extend(part));
+            repeat(winner).zip(self.build_winner(winner, lines))
+        });
+        traces.collect()
+    }
+
+    /// Those of `traces` that the page returns, in the order of `request` and with their fingerprints.
+    fn order_traces(
+        &self,
+        request: &Request,
+        mut traces: Vec<(Winner, Trace)>,
+    ) -> Vec<(u64, Trace)> {
+        let get_rank = |winner: &Winner, trace: &Trace| winner.sort_key.unwrap_or(trace.match_time);
+        traces.sort_by(|(left_winner, left), (right_winner, right)| {
+            let left = (get_rank(left_winner, left), &*left.trace_id);
+            (request.options).compare_traces(left, (get_rank(right_winner, right), &right.trace_id))
+        });
+        // The ties of the cursor that the user has are dropped by their fingerprints, since a loss can change an ID.
+        if let Some(ResumeCursor::Trace { match_time, .. }) = self.page.cursor {
+            traces.retain(|(winner, trace)| get_rank(winner, trace) <= match_time);
+        }
+        let traces = traces.into_iter().take(self.page.max_count as usize);
+        Vec::from_iter(traces.map(|(winner, trace)| (winner.fingerprint, trace)))
+    }
+
     /// One trace, unless different IDs share the winner's fingerprint.
     fn build_winner(&self, winner: Winner, lines: Vec<Line>) -> Vec<Trace> {
         let mut by_id = group_by_trace_id(&self.statement.fields.ids, lines);

@@ -345,8 +345,11 @@ impl NodeTable {
         self.nodes[node as usize].has_progressed
     }
 
+    /// Call it when a pass leaves `node` out. If that owes no reply, no update will start the pass that adds it, so its
+    /// progress stands.
     pub fn clear_progress(&mut self, node: NodeIndex) {
-        self.nodes[node as usize].has_progressed = false;
+        let state = &mut self.nodes[node as usize];
+        state.has_progressed &= state.outstanding.is_empty() && state.loss.is_none();
     }
 }
 

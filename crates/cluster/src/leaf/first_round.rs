@@ -343,6 +343,7 @@ impl<O: Operator> Scan<O> {
         let timeout = to_duration(leaf.request.options.timeout);
         let max_cost = match has_cost_limit {
             true => MAX_FIRST_SLICE_COST.min(timeout / FIRST_SLICES_PER_TIMEOUT),
+            false if may_yield && slicer.get_frontier().is_none() => WORK_BUDGET,
             false if may_yield => WORK_BUDGET.mul_f64(slicer.get_finished_share()),
             false => Duration::MAX,
         };

@@ -16,6 +16,7 @@ use futures::{FutureExt, StreamExt};
 use insitu_memory::Reservation;
 use insitu_model::coverage::GapReason;
 use insitu_model::store::Priority;
+use insitu_protocol::runtime::to_duration;
 use insitu_protocol::statement::is_administrative;
 use insitu_protocol::timeouts::{
     MAX_LEAF_POLL_PERIOD, MIN_POLL_PERIOD, SLOW_DISK_WAIT, URGENT_PERIOD,
@@ -46,6 +47,10 @@ struct RunningCall {
     has_early_frames: bool,
     has_reported_slowness: bool,
     is_urgent: bool,
+    /// When the call started, this node had a backlog of other queries from a pause.
+    is_behind_backlog: bool,
+    /// Counts this call towards that backlog.
+    _late_scan: Option<Arc<dyn Send + Sync>>,
     /// See [`crate::resources::Resources::slow_calls`].
     is_slowness_expected: bool,
     /// The operator's tag, until the call has given its sample of slowness.
@@ -116,6 +121,10 @@ fn start_call(
             urgency
         }
     });
+    // The time that a client has lost with another coordinator makes a query late on all nodes.
+    let was_delayed = is_new_scan
+        && is_late
+        && to_duration(resources.estimate_query_age(&session.start)) >= URGENT_PERIOD;
     let is_counted = call.task.tag != Probe::TAG || urgency == Some(Urgency::Background);
     let activity = is_counted.then(|| Activity::new(&session, urgency));
     if backlog != Backlog::Short {
@@ -151,6 +160,9 @@ fn start_call(
         has_early_frames,
         has_reported_slowness: false,
         is_urgent: urgency == Some(Urgency::Urgent),
+        is_behind_backlog: urgency == Some(Urgency::Urgent) && resources.slow_calls.has_backlog(),
+        _late_scan: was_delayed
+            .then(|| (resources.slow_calls).add_late_scan(session.leaf.work.clone())),
         is_slowness_expected: unsampled_tag
             .is_some_and(|tag| resources.slow_calls.is_slowness_expected(tag)),
         unsampled_tag,
@@ -224,6 +236,8 @@ impl RunningCall {
         let (work, resources) = (&self.session.leaf.work, &self.session.resources);
         if self.is_slowness_expected {
             Some("history")
+        } else if self.is_behind_backlog {
+            Some("backlog")
         } else if self.has_slow_store() {
             Some(if work.is_unindexed() { "index" } else { "disk" })
         } else if self.started.elapsed() >= SLOW_DISK_WAIT && resources.slow_calls.has_slow_calls()

@@ -31,6 +31,7 @@ mod member_states;
 mod membership;
 mod narrowed_windows;
 mod network;
+mod new_queries_first;
 mod operations;
 mod outages;
 mod pages;

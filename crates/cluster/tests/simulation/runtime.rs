@@ -84,6 +84,8 @@ pub struct Process {
     pub host_load: Mutex<u32>,
     /// The process has used a whole core since then.
     pub computing_since: Mutex<Option<Instant>>,
+    /// The number of jobs of the kind [`JobKind::Completion`].
+    pub completion_job_count: Mutex<usize>,
     /// While set, new tasks are discarded.
     pub discards_tasks: AtomicBool,
     /// While present, each poll of a task adds its CPU time.
@@ -110,6 +112,7 @@ impl Process {
             store_latency: Mutex::new(Duration::from_millis(2)),
             draw_latency: Mutex::default(),
             compute_latency: Mutex::default(),
+            completion_job_count: Mutex::default(),
             discards_tasks: AtomicBool::new(false),
             cpu_time: Arc::default(),
             epoch,
@@ -181,6 +184,7 @@ impl Runtime for Process {
         {
             work.demote(Priority::Low);
         }
+        *self.completion_job_count.lock() += usize::from(matches!(kind, JobKind::Completion));
         let compute_latency = *self.compute_latency.lock();
         let reference = self.job_references.clone();
         self.spawn(Box::pin(async move {

@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 pub const FINGERPRINT_SEED: u64 = 7;
 const GENERATION: u64 = 0x0123_4567_89ab_cdef;
@@ -50,6 +51,10 @@ pub struct Logs {
     pub padding: AtomicUsize,
     /// The unindexed bytes that the events stand for, which decide the slices of a scan.
     pub unindexed_bytes: AtomicUsize,
+    /// If present, the estimated CPU time of each search for lines.
+    pub search_cost: std::sync::OnceLock<Duration>,
+    /// The priority of each such search that its cost has not stopped.
+    pub search_priorities: Mutex<Vec<Priority>>,
     /// The windows for whose index a query has waited.
     pub awaited_windows: parking_lot::Mutex<Vec<Window>>,
     /// The windows that were searched for pairs.
@@ -244,7 +249,7 @@ impl LogStore for Store {
         (snapshot, Some(Arc::new(check)))
     }
 
-    fn open_snapshot(&self, _: Arc<Work>) -> Arc<dyn Snapshot> {
+    fn open_snapshot(&self, work: Arc<Work>) -> Arc<dyn Snapshot> {
         assert!(!self.0.panics.load(Relaxed), "planted panic in the store");
         let time = self.0.writer_clock.get().map(|clock| clock.get_time());
         let written_count = time.map_or(usize::MAX, |time| {
@@ -252,6 +257,7 @@ impl LogStore for Store {
         });
         Arc::new(StoreSnapshot {
             logs: self.0.clone(),
+            work,
             time,
             written_count,
             late_lines: std::sync::OnceLock::new(),
@@ -278,6 +284,7 @@ impl LogStore for Store {
 
 /// The reference count of `logs` tells how many snapshots are open.
 struct StoreSnapshot {
+    work: Arc<Work>,
     logs: Arc<Logs>,
     /// `None` if the logs do not grow.
     time: Option<Micros>,
@@ -362,6 +369,12 @@ impl Snapshot for StoreSnapshot {
     }
 
     fn find_lines(&self, search: &LineSearch<'_>) -> FoundLines {
+        if let Some(&cost) = self.logs.search_cost.get() {
+            if !insitu_scheduler::try_charge_cost(cost) {
+                return FoundLines::default();
+            }
+            (self.logs.search_priorities.lock()).push(self.work.get_priority());
+        }
         let mut keys: Vec<_> = self.list_keys(search.filter, search.window).collect();
         let count = if search.needs_count {
             keys.len() as u64
