@@ -78,6 +78,8 @@ struct NodeState {
     outstanding: SmallVec<[OutstandingCall; 1]>,
     /// It has answered or advanced since [`NodeTable::clear_progress`].
     has_progressed: bool,
+    /// The next such call has no effect. See [`NodeTable::mark_unanswered`].
+    keeps_progress: bool,
     has_answered: bool,
     /// See [`insitu_protocol::Update::slow`].
     is_slow: bool,
@@ -345,11 +347,16 @@ impl NodeTable {
         self.nodes[node as usize].has_progressed
     }
 
-    /// Call it when a pass leaves `node` out. If that owes no reply, no update will start the pass that adds it, so its
-    /// progress stands.
+    /// Call it for a node whose reply a round lacks. If the node owes none, since it has answered an earlier request
+    /// meanwhile, no update will start the pass that adds it.
+    pub fn mark_unanswered(&mut self, node: NodeIndex) {
+        let state = &mut self.nodes[node as usize];
+        state.keeps_progress = state.outstanding.is_empty() && state.loss.is_none();
+    }
+
     pub fn clear_progress(&mut self, node: NodeIndex) {
         let state = &mut self.nodes[node as usize];
-        state.has_progressed &= state.outstanding.is_empty() && state.loss.is_none();
+        state.has_progressed &= std::mem::take(&mut state.keeps_progress);
     }
 }
 

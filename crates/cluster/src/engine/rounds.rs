@@ -178,6 +178,7 @@ impl Pass<'_> {
         let mut merger = ReplyMerger::new(operator, self.session.inventory.clone());
         let targets = self.build_targets(arguments);
         let unanswered = self.collect_replies(&request, targets, &mut merger).await;
+        (unanswered.iter()).for_each(|&node| self.calls.nodes.mark_unanswered(node));
         (
             merger.reply,
             request.oversized_branches.into_inner(),
