@@ -24,6 +24,7 @@ use futures::StreamExt;
 use futures::stream::{BoxStream, SelectAll};
 use insitu_memory::{Purpose, Reservation};
 use insitu_model::coverage::{GapReason, Round};
+use insitu_model::links::IdPresence;
 use insitu_protocol::{
     Block, Call, CallMode, End, Frame, FrameKind, Liveness, NodeIndex, Target, Task, Update,
     Urgency, encode,
@@ -54,6 +55,8 @@ pub(super) struct Calls {
     pub has_unkept_replies: bool,
     /// A reply to the first round has arrived since that round, and may change the result.
     pub has_new_matches: bool,
+    /// Of all replies to the first round. A further kind of ID changes the link round, which then goes to most nodes.
+    id_presence: IdPresence,
     /// See [`super::pass::Pass::should_restart`].
     pub restart_count: u32,
     /// The probes of idle nodes since the first pass.
@@ -134,6 +137,7 @@ impl Calls {
             sent_revision: SentRevision::default(),
             has_unkept_replies: false,
             has_new_matches: false,
+            id_presence: IdPresence::default(),
             restart_count: 0,
             later_probe_count: 0,
             queue_delay: Duration::ZERO,
@@ -407,7 +411,10 @@ impl Calls {
             self.checks.confirm_nodes(&block.nodes);
         }
         if let (Some(block), CallMode::First) = (&update.block, open.call.mode) {
-            self.has_new_matches |= open.call.task.tag != SelectTuples::TAG
+            let presences = block.reports.iter().map(|(_, report)| report.ids);
+            let presence = presences.fold(self.id_presence, IdPresence::unite);
+            self.has_new_matches |= std::mem::replace(&mut self.id_presence, presence) != presence
+                || open.call.task.tag != SelectTuples::TAG
                 || block.output != encode(&<SelectTuples as Operator>::Output::default());
         }
         self.usage.add_usage(open.round, update.usage);

@@ -230,6 +230,8 @@ async fn wait_for_next_pass(
             last.is_repeatable = false;
             *context.kept_join.lock() = None;
         }
+        calls.nodes.is_completing =
+            elapsed >= YOUNG_QUERY_AGE && calls.nodes.get_urgency() == Urgency::Background;
         let late_nodes = calls.summarize_late_nodes();
         let (next_time, rule) = match last.is_narrowed {
             true => {

@@ -63,6 +63,8 @@ pub(super) struct NodeTable {
     max_slow_count: usize,
     /// For each pass, the nodes that it has left pending.
     pending_by_pass: Vec<Vec<NodeIndex>>,
+    /// The query stays in its completion, even if a sick node counts as healthy again.
+    pub is_completing: bool,
     /// The time until half of the nodes had answered the first round.
     pub median_latency: Option<Duration>,
 }
@@ -114,6 +116,7 @@ impl NodeTable {
             nodes: vec![NodeState::default(); node_count],
             slow_count: 0,
             pending_by_pass: Vec::new(),
+            is_completing: false,
             median_latency: None,
             max_slow_count: match has_long_window {
                 true => 0,
@@ -272,7 +275,7 @@ impl NodeTable {
         let lacks_healthy_node = |nodes: &Vec<NodeIndex>| {
             (nodes.iter()).any(|&node| self.get_health(node) == Health::Healthy)
         };
-        match self.pending_by_pass.iter().all(lacks_healthy_node) {
+        match !self.is_completing && self.pending_by_pass.iter().all(lacks_healthy_node) {
             true => Urgency::Urgent,
             false => Urgency::Background,
         }
@@ -385,6 +388,20 @@ impl NodeState {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn completion_stays_one_after_the_prompt_reply_of_a_slow_node() {
+        for (is_completing, expected) in [(false, Urgency::Urgent), (true, Urgency::Background)] {
+            let mut nodes = NodeTable::new(8, false);
+            nodes.add_call(7, 1, true, Instant::now() + Duration::from_secs(600));
+            nodes.mark_slow(7, 1);
+            nodes.add_pass(vec![7]);
+            assert_eq!(nodes.get_urgency(), Urgency::Background);
+            nodes.is_completing = is_completing;
+            nodes.finish_call(7, 1, false, true);
+            assert_eq!(nodes.get_urgency(), expected);
+        }
+    }
 
     #[test]
     fn prompt_reply_leaves_a_node_slow_beside_its_other_slow_call() {

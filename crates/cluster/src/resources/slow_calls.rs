@@ -1,5 +1,5 @@
 //! Remembers which operators have lately waited for this node's disk or index, so that their next calls say so at once.
-//! So do all calls while the node works off the queries that it has missed in a pause.
+//! So do all calls while the node is seconds behind with many other queries, as after a pause.
 //!
 //! A call finds that out itself only after tens of milliseconds, for which every query would wait.
 
@@ -14,34 +14,38 @@ const SAMPLE_COUNT: usize = 8;
 /// With this many slow calls among the last [`SAMPLE_COUNT`], the next is expected to be slow.
 const MIN_SLOW_COUNT: usize = 4;
 const SAMPLE_EXPIRY: Duration = Duration::from_secs(10);
-/// With this many [`LateScan`]s, a node has a backlog. A pause of 20 s leaves 40 at two queries a second.
+/// With this many overdue first rounds, a node has a backlog. A pause of 20 s leaves 40 at two queries a second.
 const MIN_BACKLOG_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct SlowCalls {
     /// By operator tag, the latest calls, each with its time if it was slow.
     samples_by_tag: Mutex<BTreeMap<u32, VecDeque<Option<Instant>>>>,
-    late_scans: Mutex<Vec<Weak<LateScan>>>,
+    first_rounds: Mutex<Vec<Weak<RunningRound>>>,
 }
 
-/// A first round that has reached this node late, and still runs.
-struct LateScan(Arc<Work>);
+struct RunningRound {
+    work: Arc<Work>,
+    overdue_time: Instant,
+}
 
 impl SlowCalls {
-    /// The first round of `work` counts towards the backlog until the result is dropped.
-    pub fn add_late_scan(&self, work: Arc<Work>) -> Arc<dyn Send + Sync> {
-        let scan = Arc::new(LateScan(work));
-        let mut scans = self.late_scans.lock();
-        scans.retain(|other| other.strong_count() > 0);
-        scans.push(Arc::downgrade(&scan));
-        scan
+    /// After `delay`, the first round of `work` counts towards the backlog, until the result is dropped.
+    pub fn add_first_round(&self, work: Arc<Work>, delay: Duration) -> Arc<dyn Send + Sync> {
+        let overdue_time = Instant::now() + delay;
+        let round = Arc::new(RunningRound { work, overdue_time });
+        let mut rounds = self.first_rounds.lock();
+        rounds.retain(|other| other.strong_count() > 0);
+        rounds.push(Arc::downgrade(&round));
+        round
     }
 
     /// Long scans do not count, since they run for minutes at the low priority.
     pub fn has_backlog(&self) -> bool {
-        let scans = self.late_scans.lock();
-        let short_scans = (scans.iter().filter_map(Weak::upgrade)).filter(|it| !it.0.is_long());
-        short_scans.count() >= MIN_BACKLOG_COUNT
+        let (rounds, now) = (self.first_rounds.lock(), Instant::now());
+        let running = rounds.iter().filter_map(Weak::upgrade);
+        let overdue = running.filter(|round| round.overdue_time <= now && !round.work.is_long());
+        overdue.count() >= MIN_BACKLOG_COUNT
     }
 
     /// Call once for each call, when it is first slow or when it ends without having been.

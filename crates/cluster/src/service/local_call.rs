@@ -19,7 +19,7 @@ use insitu_model::store::Priority;
 use insitu_protocol::runtime::to_duration;
 use insitu_protocol::statement::is_administrative;
 use insitu_protocol::timeouts::{
-    MAX_LEAF_POLL_PERIOD, MIN_POLL_PERIOD, SLOW_DISK_WAIT, URGENT_PERIOD,
+    MAX_LEAF_POLL_PERIOD, MIN_POLL_PERIOD, SLOW_DISK_WAIT, URGENT_PERIOD, YOUNG_QUERY_AGE,
 };
 use insitu_protocol::watch::Ticker;
 use insitu_protocol::{Block, Call, CallMode, Frame, Liveness, Update, Urgency};
@@ -47,10 +47,10 @@ struct RunningCall {
     has_early_frames: bool,
     has_reported_slowness: bool,
     is_urgent: bool,
-    /// When the call started, this node had a backlog of other queries from a pause.
+    /// When the call started, this node had a backlog of other queries.
     is_behind_backlog: bool,
     /// Counts this call towards that backlog.
-    _late_scan: Option<Arc<dyn Send + Sync>>,
+    _first_round: Option<Arc<dyn Send + Sync>>,
     /// See [`crate::resources::Resources::slow_calls`].
     is_slowness_expected: bool,
     /// The operator's tag, until the call has given its sample of slowness.
@@ -122,9 +122,14 @@ fn start_call(
         }
     });
     // The time that a client has lost with another coordinator makes a query late on all nodes.
-    let was_delayed = is_new_scan
-        && is_late
-        && to_duration(resources.estimate_query_age(&session.start)) >= URGENT_PERIOD;
+    let first_round = is_new_scan.then(|| {
+        let age = to_duration(resources.estimate_query_age(&session.start));
+        let delay = match is_late && age >= URGENT_PERIOD {
+            true => Duration::ZERO,
+            false => YOUNG_QUERY_AGE,
+        };
+        (resources.slow_calls).add_first_round(session.leaf.work.clone(), delay)
+    });
     let is_counted = call.task.tag != Probe::TAG || urgency == Some(Urgency::Background);
     let activity = is_counted.then(|| Activity::new(&session, urgency));
     if backlog != Backlog::Short {
@@ -161,8 +166,7 @@ fn start_call(
         has_reported_slowness: false,
         is_urgent: urgency == Some(Urgency::Urgent),
         is_behind_backlog: urgency == Some(Urgency::Urgent) && resources.slow_calls.has_backlog(),
-        _late_scan: was_delayed
-            .then(|| (resources.slow_calls).add_late_scan(session.leaf.work.clone())),
+        _first_round: first_round,
         is_slowness_expected: unsampled_tag
             .is_some_and(|tag| resources.slow_calls.is_slowness_expected(tag)),
         unsampled_tag,

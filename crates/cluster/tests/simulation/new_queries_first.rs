@@ -150,6 +150,32 @@ fn new_query_does_not_wait_for_a_node_that_works_off_a_pause() {
     assert_eq!(simulate(query_after_pause(3)).len(), 1);
 }
 
+#[test]
+fn new_query_does_not_wait_for_a_node_that_is_seconds_behind_without_a_known_cause() {
+    simulate(async {
+        let (fleet, request) = (&Fleet::start(1, 12, 100).await, &build_flagship());
+        fleet.slow_down_scans(BUSY_NODE, Duration::from_secs(12));
+        let queries = join_all((0..20).map(async |index| {
+            sleep(Duration::from_millis(500 * index)).await;
+            let client = fleet.create_client(&format!("user-{index}"), [0]);
+            read_revisions(fleet, request, client.run(request.clone())).await
+        }));
+        let recover = async {
+            sleep(Duration::from_secs(11)).await;
+            fleet.slow_down_scans(BUSY_NODE, Duration::from_millis(2));
+        };
+        for (index, revisions) in join(queries, recover).await.0.iter().enumerate() {
+            assert_eq!(revisions.last().unwrap().summary.status, Status::Complete);
+            let elapsed = revisions[0].elapsed;
+            // The eighth query is overdue just when the fourteenth starts.
+            assert!(
+                index == 13 || (elapsed.as_millis() < 200) == (index > 13),
+                "{index}: {elapsed:?}"
+            );
+        }
+    });
+}
+
 /// The reply of a node can arrive during a round that then leaves it out. No further reply follows.
 #[test]
 fn node_that_was_slow_for_a_moment_does_not_wait_for_a_sick_one() {
