@@ -206,3 +206,11 @@ On idle hosts, 100 queries took 215 ms at p50 and 445 at p99. The broad step had
 
 The same command and seed as for 82d0dc3a gave 181, 296 and 560 ms at p50, p90 and p99, and 259 of 500 final answers, in one run. **So the changes for large fleets gained nothing here,** and the p99 was 110 ms worse.
 The count took 63 ms at p50, the join 12 and the fetch 77. Each mostly waited last for a saturated host, whose CPU time none of those changes reduces.
+
+## The questions for 128 machines after the bug fixes
+
+One machine has neither a core for each coordinator nor the cost of packets, and its times vary by more than the differences in question.
+
+1. What have the fixes since 7a553fae cost the flagship, healthy and in the incident? Both builds alternate on the same machines.
+2. What runs on a coordinator and in the client during the bursts of slow queries?
+3. Which nodes and functions take the time of the three queries of S6?
