@@ -16,10 +16,12 @@ use insitu_logfiles::{ContentMark, ContentReader, Generation, ReadError};
 use insitu_model::store::Work;
 use insitu_model::timeline::get_event_resolution;
 use insitu_query::time::SECOND;
+use insitu_scheduler::get_thread_disk_wait;
 use long_frames::{LongFramePermit, MAX_SHORT_BUFFER_BYTES};
 use std::ops::{ControlFlow, Range};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 /// Fits the L2 cache, so that the parser reads what the kernel has just copied.
 pub const READ_BYTES: usize = 256 << 10;
@@ -334,6 +336,8 @@ pub struct EventStream {
     dater: EventDater,
     /// An event had no timestamp, so its time depends on the write history, which loses precision with age.
     pub has_undated_event: bool,
+    /// Once [`get_thread_disk_wait`] has reached it, the next read fails.
+    pub max_disk_wait: Option<Duration>,
     /// A frame boundary, or `None` for the end of the content.
     end: Option<u64>,
     /// The first `pending_length` bytes start at `offset` and are not parsed yet.
@@ -357,6 +361,7 @@ impl EventStream {
             parser: content.create_parser(start.state),
             dater: EventDater::new(content, work),
             has_undated_event: false,
+            max_disk_wait: None,
             end,
             buffer: Vec::new(),
             pending_length: 0,
@@ -367,6 +372,9 @@ impl EventStream {
     }
 
     fn fill_buffer(&mut self) -> Result<(), ReadError> {
+        if (self.max_disk_wait).is_some_and(|limit| get_thread_disk_wait() >= limit) {
+            return Err(ReadError::Unreadable("the disk is too slow".to_owned()));
+        }
         let read_offset = self.offset + self.pending_length as u64;
         let known_end = self.end.or(self.reader.content.generation.length);
         let remaining = known_end.map_or(u64::MAX, |end| end.saturating_sub(read_offset));

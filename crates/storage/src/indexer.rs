@@ -79,6 +79,7 @@ impl IndexerHandle {
             builders: Builders::new(control.clone(), shared.fingerprint_seed),
             upgrader: Upgrader::default(),
             purger: Purger::default(),
+            preloader: compaction::Preloader::default(),
             rechecker: Rechecker::open(&config.directory),
             disk: Disk::open(shared.clone(), config),
             shared,
@@ -134,6 +135,7 @@ struct Indexer {
     builders: Builders,
     upgrader: Upgrader,
     purger: Purger,
+    preloader: compaction::Preloader,
     rechecker: Rechecker,
     /// By segment ID.
     unused_since: HashMap<u64, Instant>,
@@ -284,11 +286,16 @@ impl Indexer {
             self.is_catching_up = true;
             return Ok(Duration::ZERO);
         }
-        if compactions.is_empty() && !self.jobs.has_demand() {
+        let has_due_compactions = !compactions.is_empty();
+        if phase != Phase::Backfill {
+            (self.preloader).retain_loaded(&mut compactions, &self.control.work);
+        }
+        if !has_due_compactions && !self.jobs.has_demand() {
             compactions.extend(self.choose_purge(layout, &uses));
         }
         let has_compactions = !compactions.is_empty();
-        self.is_backfilling &= has_backlog || has_compactions || self.jobs.has_demand();
+        self.is_backfilling &=
+            has_backlog || has_due_compactions || has_compactions || self.jobs.has_demand();
         // Counting this as lag makes `status --wait-indexed` return only when queries are at full speed.
         let outline_sizes = outlines.iter().copied().map(compaction::get_log_bytes);
         self.control.report.lock().pending_bytes =

@@ -3,8 +3,10 @@
 
 mod execution;
 mod partitions;
+mod preload;
 
 pub use execution::run_compaction;
+pub use preload::Preloader;
 
 use crate::snapshot::layout::Layout;
 use foldhash::HashSet;

@@ -1,5 +1,6 @@
 //! Writes the outputs of a compaction.
 
+use super::preload::MAX_DISK_WAIT;
 use super::{Compaction, get_log_bytes};
 use crate::content::EventStream;
 use crate::indexer::builders::{BuildRequest, Builders};
@@ -9,6 +10,7 @@ use crate::snapshot::layout::Layout;
 use insitu_index::SegmentUse;
 use insitu_index::build::Stop;
 use insitu_model::store::Work;
+use insitu_scheduler::get_thread_disk_wait;
 use std::sync::Arc;
 
 /// Up to this size, the logs are parsed again, which gives full blocks and better templates.
@@ -51,7 +53,7 @@ pub fn run_compaction(
 }
 
 /// Builds one segment for the content of `inputs` from the logs, or returns `None` if that does not pay,
-/// fails, or could change the time of an event.
+/// fails, waits for a slow disk, or could change the time of an event.
 fn rebuild_segment(
     layout: &Layout,
     inputs: &[&SegmentUse],
@@ -77,6 +79,7 @@ fn rebuild_segment(
         max_log_bytes: 2 * MAX_REBUILD_BYTES,
         is_outline: false,
     })?;
+    let max_disk_wait = get_thread_disk_wait() + MAX_DISK_WAIT;
     for run in extents.chunk_by(|left, right| {
         left.0 == right.0 && left.1.chunk.end.offset == right.1.chunk.start.offset
     }) {
@@ -96,6 +99,7 @@ fn rebuild_segment(
             first.start.clone(),
             Some(last.end.offset),
         );
+        stream.max_disk_wait = Some(max_disk_wait);
         builder
             .add_stream(&mut stream, file.head, stop)
             .ok()
