@@ -30,7 +30,7 @@ It runs random queries on a cluster, on a whole export, and on each query's own 
 - A first check of the number of records expected none beside rows, but `traces --by` has both.
 - In a `partial` result, more matches can be `certain` than on the cluster. That was first taken for a bug. An `ambiguous` gap casts doubt on a log, which on the cluster has all its rotations, and in the file only one.
 
-- Open (2223): the file lacks the evidence that two logs may repeat each other, so one match of `times 3` was `certain` for `possible`.
+- A source's service counted as the record's own, so one match of `times 3` was `certain` for `possible` (2223).
 
 ## Cost
 

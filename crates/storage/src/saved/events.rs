@@ -29,6 +29,7 @@ impl LineParser {
     }
 
     /// Returns what `visit` returns for the one event of `line`.
+    /// An event without a service of its own has none: the service of `line` is then that of its source.
     pub fn visit_event<T>(
         &mut self,
         line: &Line,
@@ -124,6 +125,9 @@ fn restore_event<T>(
             },
         )),
     };
+    // A source's service is no value of the record, so it does not tell two copies apart.
+    let has_own_service = parsed.service.is_some()
+        || (alternatives.iter()).any(|it| matches!(it.reading, Reading::Service(_)));
     let mut event = Event {
         resolution: match (line.parse.is_known, parsed.time_source) {
             (true, _) => line.resolution,
@@ -135,7 +139,7 @@ fn restore_event<T>(
         time: line.key.time,
         level: line.level,
         message: message.as_deref().unwrap_or(parsed.message),
-        service: Some(saved.service.as_bytes()),
+        service: has_own_service.then_some(saved.service.as_bytes()),
         trace_id: saved.trace_id.map(str::as_bytes),
         span_id: saved.span_id.map(str::as_bytes),
         parent_span_id: saved.parent_span_id.map(str::as_bytes),

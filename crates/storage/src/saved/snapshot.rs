@@ -26,6 +26,7 @@ use insitu_query::ids::{Id, LoggedId, Rank, RankMask};
 use insitu_query::pattern::StepMask;
 use insitu_query::time::{Window, get_current_time};
 use parking_lot::Mutex;
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Continue};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -81,9 +82,13 @@ impl SavedSnapshot {
             let flow = parser
                 .get_or_insert_with(LineParser::new)
                 .visit_event(line, |event| {
+                    let mut source = Cow::Borrowed(&self.logs.sources[line.stream as usize]);
+                    if event.service.is_none() && source.service != line.content.get_service() {
+                        source.to_mut().service = line.content.get_service().to_owned();
+                    }
                     let parsed = ParsedEvent {
                         event,
-                        source: &self.logs.sources[line.stream as usize],
+                        source: &source,
                         time: line.key.time,
                         id: line.key.id,
                     };
