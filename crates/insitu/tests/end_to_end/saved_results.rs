@@ -222,10 +222,7 @@ fn list_records(
         // An `ambiguous` gap casts doubt on a whole log, of which the file has each rotation apart.
         true => (
             record["trace_id"].to_string(),
-            record["match"] == "certain"
-                || summary["status"] != "complete"
-                // Bug 2223: the file does not say which logs may repeat each other.
-                || record["reason"].as_str().is_some_and(|it| it.contains("has_copies")),
+            record["match"] == "certain" || summary["status"] != "complete",
         ),
         false => (record.to_string(), true),
     };
