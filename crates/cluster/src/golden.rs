@@ -7,7 +7,7 @@ use crate::leaf::Operator;
 use crate::operators::describe_operators;
 use bytes::Bytes;
 use insitu_join::links::{
-    Link, OfferedLinks, answer_selection, encode_ids, encode_links, encode_offer,
+    Link, OfferedLinks, PartitionLinks, answer_selection, encode_ids, encode_links, encode_offer,
 };
 use insitu_join::presence::prefixes::{PrefixBits, shorten_set};
 use insitu_join::presence::{PresenceSpec, PresenceWriter};
@@ -103,22 +103,25 @@ fn packed_formats_match_their_golden_samples() {
     };
     let mut aggregate = Aggregate::default();
     aggregate.add(&spec, 61_000_000, &[Some(b"/cart"), None], 2, Some(12.5));
-    let (pack, format) = (
-        encode_links(vec![link], &[]),
-        (PrefixBits::new(33).unwrap(), link.times),
+    let (pack, bits) = (
+        PartitionLinks::from_links(2, link.times, &[link]),
+        PrefixBits::new(33).unwrap(),
     );
-    let offer = encode_offer(&pack, format.0).unwrap();
-    let mut offered = OfferedLinks::new(&FINGERPRINTS, format);
-    let mut answer_offer = |number| {
-        offered.add_offer(&offer).unwrap();
-        let selection = offered.encode_selection(number).unwrap();
-        let reply = answer_selection(&pack, format, &selection).unwrap();
-        [selection, reply].concat()
-    };
+    let (offer, mut offered) = (
+        encode_offer(&pack, bits),
+        OfferedLinks::new(&FINGERPRINTS, bits),
+    );
+    offered.add_offer(&offer).unwrap();
+    let selection = offered.encode_selection(0).unwrap();
+    // Both start with an identity, which only its node compares.
+    let identity_bytes = size_of::<u64>();
     let samples = [
-        ("selection and sent link", answer_offer(0)),
-        ("selection and checked link", answer_offer(1)),
-        ("offer of links", offer),
+        ("offer of links", offer[identity_bytes..].to_vec()),
+        ("selection of links", selection[identity_bytes..].to_vec()),
+        (
+            "selected links",
+            answer_selection(&pack, &selection).unwrap(),
+        ),
         ("sorted set", IdFilter::encode_sorted_set(&FINGERPRINTS)),
         ("coarse set", IdFilter::encode_coarse_set(&FINGERPRINTS)),
         ("Bloom filter", IdFilter::encode_bloom(&FINGERPRINTS)),

@@ -22,6 +22,7 @@ mod node;
 mod offers;
 mod packing;
 mod parents;
+mod partition_links;
 mod partitions;
 mod time_set;
 
@@ -37,6 +38,7 @@ pub use node::{TooManyLinks, answer_request, find_children};
 pub use offers::{OfferedLinks, answer_selection, encode_offer};
 pub use packing::{decode_ids, decode_links, encode_ids, encode_links};
 pub use parents::ParentSearch;
+pub use partition_links::PartitionLinks;
 pub use partitions::{NeededChildren, pack_partitions};
 
 use crate::{IdFilter, scale_hash};

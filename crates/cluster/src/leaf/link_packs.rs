@@ -1,15 +1,16 @@
-//! A node's own links, encoded for their owners. One read of its pairs serves all owners of a call.
+//! A node's own links, split among their owners. One read of its pairs serves all owners of a call.
 
 use super::link_state::{ArrivedFilters, LinkPack, LinkPacks};
 use super::{IdPartition, Leaf, NodeCall};
 use bytes::Bytes;
 use insitu_join::IdFilter;
-use insitu_join::links::{NeededChildren, pack_partitions};
+use insitu_join::links::{NeededChildren, PartitionLinks, pack_partitions};
 use insitu_model::coverage::GapReason;
 use insitu_protocol::tag_struct;
 use insitu_query::ids::Rank;
 use insitu_query::time::Window;
 use std::hash::BuildHasher;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::MutexGuard;
 use tokio::time::timeout;
@@ -73,7 +74,7 @@ impl NodeCall {
 }
 
 impl Leaf {
-    /// The encoded links of this node's children of `rank` in `partition`, or at least of those that pass `filter`.
+    /// The links of this node's children of `rank` in `partition`, or at least of those that pass `filter`.
     /// `windows` are that of the events to link, and the node's range.
     pub fn read_link_pack(
         &self,
@@ -81,7 +82,7 @@ impl Leaf {
         windows: [Window; 2],
         partition: IdPartition,
         filter: Option<&PackFilter>,
-    ) -> Result<Bytes, GapReason> {
+    ) -> Result<Arc<PartitionLinks>, GapReason> {
         let (index, count) = (partition.index as usize, partition.count as usize);
         let mut all_packs = self.links.packs.lock();
         all_packs.retain(|known| known.windows == windows && known.packs.len() == count);
@@ -107,7 +108,7 @@ impl Leaf {
                     .entry(partition.index))
                 .and_modify(|filter| *filter = None);
             }
-            return Ok(pack.encoded.clone());
+            return Ok(pack.links.clone());
         }
         let mut filters = vec![None; count];
         if let Some(filter) = filter {
@@ -128,7 +129,11 @@ impl Leaf {
         let needed = Vec::from_iter(filters.iter().map(get_needed));
         let is_read = |index: &usize| !matches!(needed[*index], NeededChildren::None);
         (0..count).filter(is_read).for_each(|it| packs[it] = None);
-        let kept_bytes: usize = packs.iter().flatten().map(|it| it.encoded.len()).sum();
+        let kept_bytes: usize = packs
+            .iter()
+            .flatten()
+            .map(|it| it.links.get_size_bytes())
+            .sum();
         let context = self.get_link_context(windows[0], windows[1]);
         let reserve_bytes = |byte_count| memory.try_resize(kept_bytes + byte_count);
         let packed = pack_partitions(
@@ -137,18 +142,18 @@ impl Leaf {
             (rank, &needed),
             reserve_bytes,
         );
-        let Ok(mut encoded) = packed else {
+        let Ok(packed) = packed else {
             memory.try_resize(kept_bytes);
             return Err(GapReason::Budget);
         };
         self.check_cancellation()?;
-        for index in (0..count).filter(is_read) {
+        for (index, links) in (packed.into_iter().enumerate()).filter(|it| is_read(&it.0)) {
             packs[index] = Some(LinkPack {
                 filter_hash: filters[index].as_deref().map(hash_filter),
-                encoded: std::mem::take(&mut encoded[index]).into(),
+                links: Arc::new(links),
             });
         }
         let pack = packs[index].as_ref().ok_or(GapReason::Failed)?;
-        Ok(pack.encoded.clone())
+        Ok(pack.links.clone())
     }
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use insitu_join::links::KeylessTuples;
-use insitu_join::links::{LinkGraph, LinkGraphBuilder, SortedIds};
+use insitu_join::links::{LinkGraph, LinkGraphBuilder, PartitionLinks, SortedIds};
 use insitu_memory::Reservation;
 use insitu_query::ids::Rank;
 use insitu_query::time::Window;
@@ -49,7 +49,7 @@ pub(super) struct LinkPacks {
 pub(super) struct LinkPack {
     /// Of the filter that their children have passed, if any.
     pub(super) filter_hash: Option<u64>,
-    pub(super) encoded: Bytes,
+    pub(super) links: Arc<PartitionLinks>,
 }
 
 /// The filters that the owners of the latest call have sent.

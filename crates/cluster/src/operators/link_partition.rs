@@ -219,8 +219,7 @@ impl Owner<'_> {
         children: &[u64],
         mut targets: Vec<Target>,
     ) -> Result<LinkReply, GapReason> {
-        let requested = foldhash::HashSet::from_iter(children.iter().copied());
-        let is_requested = |link: &Link| requested.contains(&link.child.fingerprint);
+        let is_requested = |link: &Link| children.binary_search(&link.child.fingerprint).is_ok();
         let LinkPartition {
             partition,
             window,
@@ -245,7 +244,7 @@ impl Owner<'_> {
         let first_index = partition.index as usize * targets.len() / partition.count as usize;
         targets.rotate_left(first_index);
         let operator = ReadOfferedLinks { pack, prefix_bits };
-        let mut offered = OfferedLinks::new(children, (bits, window));
+        let mut offered = OfferedLinks::new(children, bits);
         let no_selections = targets.iter().map(|_| Some(Vec::new())).collect();
         for (_, offer) in self
             .pull_offered(&operator, &targets, no_selections)
@@ -265,7 +264,7 @@ impl Owner<'_> {
             let parts =
                 (replies.iter()).map(|(number, bytes)| offered.decode_reply(*number, bytes));
             reply = collect_links(reply, parts, is_requested)?;
-            offered.select_failed_blocks();
+            reply.links.extend(offered.check_blocks((rank, window)));
         }
     }
 

@@ -1,7 +1,7 @@
 //! Sends an owner a node's links whose children are in its partition, in the frames of the reply.
 
 use crate::leaf::{IdPartition, Leaf, NodeCall, Operator, OutputSize, PackFilter, Reply};
-use bytes::Bytes;
+use insitu_join::links::PartitionLinks;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_protocol::{Block, Frame, FrameKind, tag_struct};
@@ -27,11 +27,11 @@ tag_struct!(ReadLinkPartition {
 });
 
 impl ReadLinkPartition {
-    /// The reply has one frame, which `convert` makes of the encoded links.
+    /// The reply has one frame, which `convert` makes of the links.
     pub(super) async fn send_pack(
         self,
         call: NodeCall,
-        convert: impl FnOnce(Bytes) -> Result<Bytes, GapReason> + Send + 'static,
+        convert: impl FnOnce(&PartitionLinks) -> Result<Vec<u8>, GapReason> + Send + 'static,
     ) -> Result<Block, GapReason> {
         let read_pack = |operator: &Self, leaf: &Leaf, range| {
             let fields = &leaf.statement.fields.ids;
@@ -42,7 +42,7 @@ impl ReadLinkPartition {
             let pack = leaf.read_link_pack(operator.rank, windows, operator.partition, filter)?;
             Ok(Reply {
                 output: (),
-                frames: vec![Frame::new(leaf.node, FrameKind::Binary, convert(pack)?)],
+                frames: vec![Frame::new(leaf.node, FrameKind::Binary, convert(&pack)?)],
             })
         };
         let filter = self.filter.as_ref();
@@ -65,7 +65,7 @@ impl Operator for ReadLinkPartition {
     }
 
     async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
-        self.send_pack(call, Ok).await
+        self.send_pack(call, |links| Ok(links.encode())).await
     }
 
     fn merge(&self, _: &mut Reply<()>, (): (), _: &[Node]) {}

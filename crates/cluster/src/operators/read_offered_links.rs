@@ -3,7 +3,7 @@
 use super::read_link_partition::ReadLinkPartition;
 use crate::leaf::{NodeCall, Operator, OutputSize, Reply};
 use bytes::Bytes;
-use insitu_join::links::{answer_selection, encode_offer};
+use insitu_join::links::{PartitionLinks, answer_selection, encode_offer};
 use insitu_join::presence::prefixes::PrefixBits;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
@@ -38,13 +38,9 @@ impl Operator for ReadOfferedLinks {
 
     async fn run(self, call: NodeCall, selection: Bytes) -> Result<Block, GapReason> {
         let bits = PrefixBits::new(self.prefix_bits).ok_or(GapReason::Version)?;
-        let window = self.pack.window;
-        let convert = move |pack: Bytes| {
-            let reply = match selection.is_empty() {
-                true => encode_offer(&pack, bits),
-                false => answer_selection(&pack, (bits, window), &selection),
-            };
-            reply.map(Bytes::from).map_err(|_| GapReason::Failed)
+        let convert = move |links: &PartitionLinks| match selection.is_empty() {
+            true => Ok(encode_offer(links, bits)),
+            false => answer_selection(links, &selection).map_err(|_| GapReason::Failed),
         };
         self.pack.send_pack(call, convert).await
     }

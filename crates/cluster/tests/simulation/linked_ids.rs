@@ -249,3 +249,44 @@ fn broad_pattern_with_links_ends_soon_after_its_timeout() {
         );
     });
 }
+
+/// Three nodes log each pair, and one request in 20 has the rare step.
+#[test]
+fn owners_get_only_the_links_that_they_need_and_each_once() {
+    const REQUEST_COUNT: u32 = 30_000;
+    simulate(async {
+        let list_events = |word, step| {
+            let build_event = |trace| Event {
+                time: WINDOW.since + i64::from(trace) * 1_000,
+                trace,
+                word,
+            };
+            Vec::from_iter((0..REQUEST_COUNT).step_by(step).map(build_event))
+        };
+        let mut events = vec![list_events("proxied", 1), list_events("proxied", 20)];
+        events.extend(vec![list_events("routed", 1); 3]);
+        let fleet = &Fleet::new(1, events, Limits::default())
+            .start_agents()
+            .await;
+        let measure_bytes = async |(pattern, expected_count), semi_join, prefix_bits| {
+            let mut request = build_traces_request(pattern);
+            request.options.limit = Some(0);
+            request.options.plan.owner_count = Some(4);
+            request.options.plan.semi_join = semi_join;
+            request.options.plan.prefix_bits = prefix_bits;
+            let summary = fleet.run_query(0, &request).await.summary;
+            assert_eq!(
+                (summary.status, summary.count.certain),
+                (Status::Complete, expected_count)
+            );
+            summary.stats.network_bytes
+        };
+        let (rare, broad) = (("{proxied node:node-1}", 1_500), ("{proxied}", 30_000));
+        let off = Some(SemiJoin::Off);
+        let whole_bytes = measure_bytes(rare, off, Some(0)).await;
+        assert!(measure_bytes(rare, None, None).await < whole_bytes / 6);
+        assert!(measure_bytes(rare, off, None).await < whole_bytes / 6);
+        let whole_bytes = measure_bytes(broad, off, Some(0)).await;
+        assert!(measure_bytes(broad, off, None).await < whole_bytes * 3 / 4);
+    });
+}

@@ -1,241 +1,245 @@
 //! Sends a link that several nodes have only once, and no link that its owner does not need.
 //!
 //! ```text
-//! offer     = prefixes
-//! selection = offer_checksum  sent  checked
-//! reply     = block_checksum*  links
+//! offer     = identity  plain_prefixes  other_prefixes
+//! selection = identity  checked  completed  whole
+//! reply     = checksum*  parent*  links
 //! ```
 //!
-//! A node's *offer* has the distinct high bits of the children in one partition. For each prefix that the owner needs, it
-//! *selects* the first node that offers it to send the links. The others are *checked*: they send a checksum for each
-//! block of such prefixes, and then the links of each block that differs from the first nodes' links.
+//! A node's *offer* has the high bits of each link's child in one partition. The owner knows the rest of the children
+//! that it needs, and has the first node that offers a [plain](PartitionLinks) link *complete* it with the parent. All
+//! nodes send a checksum for each block of the needed plain links. A block that fails it is sent *whole* in a second
+//! round. The other needed links are sent whole at once, since their times differ between nodes.
 //!
-//! Only links that hold throughout the window are checked, since the times of the others differ between nodes. Prefixes,
-//! `sent` and `checked` are [sorted lists](crate::sorted_list), the last two of positions in the offer. In a reply, a
-//! child has its position in place of its prefix. A checksum has 8 bytes.
+//! Prefixes and the three parts of a selection are [sorted lists](crate::sorted_list). `checked` and `whole` are
+//! positions in the offer, and `completed` in `checked`. An identity, a checksum and a parent have 8 bytes.
 
-use super::{Link, decode_links, encode_links};
+use super::{Link, PartitionLinks, decode_links, encode_links};
 use crate::DecodeError;
 use crate::presence::prefixes::{PrefixBits, take_checksum};
 use crate::sorted_list::{read_sorted_list, write_sorted_list};
+use insitu_query::ids::Rank;
 use insitu_query::time::Window;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// A checksum then costs each prefix 2 bits.
-const PREFIXES_PER_BLOCK: usize = 32;
+/// A checksum then costs each link 2 bits.
+const LINKS_PER_BLOCK: usize = 32;
 const MALFORMED: DecodeError = DecodeError("offer of links");
 
 /// An owner's state for the offers of one partition.
-pub struct OfferedLinks {
+pub struct OfferedLinks<'a> {
     suffix_bits: u32,
-    window: Window,
-    /// The needed prefixes, in ascending order.
-    prefixes: Vec<u64>,
-    /// By prefix, the checksum of its first node's links.
-    checksums: Vec<u64>,
-    is_selected: Vec<bool>,
-    offers: Vec<Offer>,
+    /// The needed ones, in ascending order. A prefix stands for the first that has it.
+    children: &'a [u64],
+    /// By child.
+    parents: Vec<Parent>,
+    offers: Vec<Selection>,
 }
 
-/// What the owner's latest selection asks of one node.
-struct Offer {
-    checksum: u64,
-    sent: Vec<Entry>,
-    checked: Vec<Entry>,
-    /// From the reply, for `checked`.
-    block_checksums: Vec<u64>,
-}
-
+/// Of the plain link that the owner assumes for a prefix.
 #[derive(Clone, Copy)]
-struct Entry {
-    /// In the offer.
-    position: u32,
-    /// In [`OfferedLinks::prefixes`].
-    index: u32,
+enum Parent {
+    NotOffered,
+    Requested,
+    Received(u64),
+    /// Some node's checksum has shown that it has this link.
+    Confirmed(u64),
 }
 
-/// The distinct links of `pack` in the order of their children.
-fn decode_pack(pack: &[u8]) -> Result<Vec<Link>, DecodeError> {
-    let mut links = decode_links(pack, &[])?;
-    // The stable sort merges the ascending sections.
-    links.sort_by_key(|link| link.child.fingerprint);
-    links.dedup();
-    Ok(links)
+/// What the owner asks of one node next.
+#[derive(Default)]
+struct Selection {
+    identity: u64,
+    /// Each with the index of its child.
+    checked: Vec<(u32, u32)>,
+    completed: Vec<u64>,
+    whole: Vec<u64>,
+    /// From the reply, for `checked`.
+    checksums: Vec<u64>,
 }
 
-fn group_by_prefix(links: &[Link], suffix_bits: u32) -> impl Iterator<Item = &[Link]> {
-    links.chunk_by(move |left, right| {
-        (left.child.fingerprint ^ right.child.fingerprint) >> suffix_bits == 0
-    })
+fn compute_checksum(links: impl Iterator<Item = [u64; 2]>) -> u64 {
+    let hashes = links.map(|link| xxh3_64(link.map(u64::to_le_bytes).as_flattened()));
+    hashes.fold(0, u64::wrapping_add)
 }
 
-fn encode_prefixes(links: &[Link], suffix_bits: u32) -> Vec<u8> {
-    let get_prefix = |group: &[Link]| group[0].child.fingerprint >> suffix_bits;
-    let prefixes = Vec::from_iter(group_by_prefix(links, suffix_bits).map(get_prefix));
-    let mut bytes = Vec::new();
-    write_sorted_list(&mut bytes, &prefixes);
+/// The links of `links` that are not plain, in the order of the offer.
+fn list_other_links(links: &PartitionLinks) -> Vec<Link> {
+    let mut others = decode_links(&links.others, &[]).expect("this node has encoded the links");
+    others.sort_by_key(|link| link.child.fingerprint);
+    others
+}
+
+/// The offer of `links`.
+pub fn encode_offer(links: &PartitionLinks, bits: PrefixBits) -> Vec<u8> {
+    let suffix_bits = bits.get_suffix_bits();
+    let mut bytes = links.identity.to_le_bytes().to_vec();
+    let plain = links.plain.iter().map(|[child, _]| child >> suffix_bits);
+    write_sorted_list(&mut bytes, &Vec::from_iter(plain));
+    let others = list_other_links(links).into_iter();
+    let others = others.map(|link| link.child.fingerprint >> suffix_bits);
+    write_sorted_list(&mut bytes, &Vec::from_iter(others));
     bytes
 }
 
-fn replace_prefix(link: &mut Link, prefix: u64, suffix_bits: u32) {
-    let suffix = link.child.fingerprint & ((1 << suffix_bits) - 1);
-    link.child.fingerprint = prefix << suffix_bits | suffix;
-}
-
-/// A checksum is the wrapping sum of these.
-fn hash_link(link: &Link) -> u64 {
-    let mut bytes = [link.parent.rank; 17];
-    bytes[..8].copy_from_slice(&link.child.fingerprint.to_le_bytes());
-    bytes[8..16].copy_from_slice(&link.parent.fingerprint.to_le_bytes());
-    xxh3_64(&bytes)
-}
-
-/// The offer of the links in `pack`, which is from [`super::pack_partitions`].
-pub fn encode_offer(pack: &[u8], bits: PrefixBits) -> Result<Vec<u8>, DecodeError> {
-    Ok(encode_prefixes(&decode_pack(pack)?, bits.get_suffix_bits()))
-}
-
-/// The reply to `selection`. `window` is the one that the times in `pack` were cut to. Fails if the selection is for
-/// another offer than that of `pack`.
+/// The reply to `selection`. Fails if that is for the offer of other links.
 pub fn answer_selection(
-    pack: &[u8],
-    (bits, window): (PrefixBits, Window),
+    links: &PartitionLinks,
     mut selection: &[u8],
 ) -> Result<Vec<u8>, DecodeError> {
-    let (links, suffix_bits) = (decode_pack(pack)?, bits.get_suffix_bits());
-    if take_checksum(&mut selection)? != xxh3_64(&encode_prefixes(&links, suffix_bits)) {
+    if take_checksum(&mut selection)? != links.identity {
         return Err(MALFORMED);
     }
-    let sent = read_sorted_list(&mut selection).ok_or(MALFORMED)?;
-    let checked = read_sorted_list(&mut selection).ok_or(MALFORMED)?;
-    let mut block_checksums = vec![0u64; checked.len().div_ceil(PREFIXES_PER_BLOCK)];
-    let (mut sent_count, mut checked_count, mut sent_links) = (0, 0, Vec::new());
-    for (position, group) in (0..).zip(group_by_prefix(&links, suffix_bits)) {
-        let is_sent = sent.get(sent_count) == Some(&position);
-        let is_checked = checked.get(checked_count) == Some(&position);
-        for mut link in group.iter().copied() {
-            if is_checked && link.times == window {
-                let checksum = &mut block_checksums[checked_count / PREFIXES_PER_BLOCK];
-                *checksum = checksum.wrapping_add(hash_link(&link));
-            } else if is_sent || is_checked {
-                replace_prefix(&mut link, position, suffix_bits);
-                sent_links.push(link);
-            }
-        }
-        sent_count += usize::from(is_sent);
-        checked_count += usize::from(is_checked);
+    let mut read_list = || read_sorted_list(&mut selection).ok_or(MALFORMED);
+    let (checked, completed, whole) = (read_list()?, read_list()?, read_list()?);
+    let checked = select_items(&links.plain, &checked)?;
+    let checksums =
+        (checked.chunks(LINKS_PER_BLOCK)).map(|it| compute_checksum(it.iter().copied()));
+    let parents = (select_items(&checked, &completed)?.into_iter()).map(|[_, parent]| parent);
+    let mut bytes = Vec::from_iter(checksums.chain(parents).map(u64::to_le_bytes)).into_flattened();
+    let plain_count = links.plain.len() as u64;
+    let (plain, others) = whole.split_at(whole.partition_point(|&it| it < plain_count));
+    let plain = select_items(&links.plain, plain)?.into_iter();
+    let mut sent = Vec::from_iter(plain.map(|it| PartitionLinks::expand_link(links.format, it)));
+    if !others.is_empty() {
+        let positions = Vec::from_iter(others.iter().map(|position| position - plain_count));
+        sent.extend(select_items(&list_other_links(links), &positions)?);
     }
-    let mut bytes = Vec::from_iter(block_checksums.into_iter().flat_map(u64::to_le_bytes));
-    bytes.extend(encode_links(sent_links, &[]));
+    bytes.extend(encode_links(sent, &[]));
     Ok(bytes)
 }
 
-impl OfferedLinks {
-    /// For the links of `children`, which ascend. `window` is as in [`answer_selection`].
-    pub fn new(children: &[u64], (bits, window): (PrefixBits, Window)) -> OfferedLinks {
-        let suffix_bits = bits.get_suffix_bits();
-        let mut prefixes = Vec::from_iter(children.iter().map(|child| child >> suffix_bits));
-        prefixes.dedup();
+/// `positions` ascend.
+fn select_items<T: Copy>(items: &[T], positions: &[u64]) -> Result<Vec<T>, DecodeError> {
+    match positions.last() {
+        Some(&last) if last >= items.len() as u64 => Err(MALFORMED),
+        _ => Ok(Vec::from_iter(
+            positions.iter().map(|&it| items[it as usize]),
+        )),
+    }
+}
+
+impl<'a> OfferedLinks<'a> {
+    /// For the links of `children`, which ascend.
+    pub fn new(children: &'a [u64], bits: PrefixBits) -> OfferedLinks<'a> {
         OfferedLinks {
-            suffix_bits,
-            window,
-            checksums: vec![0; prefixes.len()],
-            is_selected: vec![false; prefixes.len()],
-            prefixes,
+            suffix_bits: bits.get_suffix_bits(),
+            children,
+            parents: vec![Parent::NotOffered; children.len()],
             offers: Vec::new(),
         }
     }
 
+    /// The position of each of `prefixes` that a child has, and the index of the first such child.
+    fn match_prefixes(&self, prefixes: &[u64]) -> Vec<(u32, u32)> {
+        let mut matches = vec![(0, 0); prefixes.len()];
+        let (mut position, mut index, mut count) = (0, 0, 0);
+        // No branch depends on the order of the two lists.
+        while let (Some(&offered), Some(child)) = (prefixes.get(position), self.children.get(index))
+        {
+            let needed = child >> self.suffix_bits;
+            matches[count] = (position as u32, index as u32);
+            count += usize::from(offered == needed);
+            position += usize::from(offered <= needed);
+            index += usize::from(offered > needed);
+        }
+        matches.truncate(count);
+        matches.shrink_to_fit();
+        matches
+    }
+
     /// Offers are numbered from 0 in the order of these calls.
     pub fn add_offer(&mut self, mut bytes: &[u8]) -> Result<(), DecodeError> {
-        let mut offer = Offer {
-            checksum: xxh3_64(bytes),
-            sent: Vec::new(),
-            checked: Vec::new(),
-            block_checksums: Vec::new(),
-        };
-        let mut index = 0;
-        for (position, prefix) in (0..).zip(read_sorted_list(&mut bytes).ok_or(MALFORMED)?) {
-            index += (self.prefixes[index..].iter())
-                .take_while(|&&needed| needed < prefix)
-                .count();
-            if self.prefixes.get(index) == Some(&prefix) {
-                let entries = match std::mem::replace(&mut self.is_selected[index], true) {
-                    true => &mut offer.checked,
-                    false => &mut offer.sent,
-                };
-                entries.push(Entry {
-                    position,
-                    index: index as u32,
-                });
+        let identity = take_checksum(&mut bytes)?;
+        let plain = read_sorted_list(&mut bytes).ok_or(MALFORMED)?;
+        let others = read_sorted_list(&mut bytes).ok_or(MALFORMED)?;
+        let (checked, mut completed) = (self.match_prefixes(&plain), Vec::new());
+        for (position, &(_, index)) in (0..).zip(&checked) {
+            if let parent @ Parent::NotOffered = &mut self.parents[index as usize] {
+                *parent = Parent::Requested;
+                completed.push(position);
             }
         }
-        self.offers.push(offer);
+        let others = self.match_prefixes(&others).into_iter();
+        self.offers.push(Selection {
+            identity,
+            checked,
+            completed,
+            whole: Vec::from_iter(others.map(|it| plain.len() as u64 + u64::from(it.0))),
+            checksums: Vec::new(),
+        });
         Ok(())
     }
 
     /// `None` if nothing is needed of the offer `number`.
     pub fn encode_selection(&self, number: usize) -> Option<Vec<u8>> {
         let offer = &self.offers[number];
-        let mut bytes = offer.checksum.to_le_bytes().to_vec();
-        for entries in [&offer.sent, &offer.checked] {
-            let positions = Vec::from_iter(entries.iter().map(|entry| entry.position.into()));
-            write_sorted_list(&mut bytes, &positions);
+        let mut bytes = offer.identity.to_le_bytes().to_vec();
+        let checked = Vec::from_iter(offer.checked.iter().map(|entry| entry.0.into()));
+        for positions in [&checked, &offer.completed, &offer.whole] {
+            write_sorted_list(&mut bytes, positions);
         }
-        (offer.sent.len() + offer.checked.len() > 0).then_some(bytes)
+        (checked.len() + offer.whole.len() > 0).then_some(bytes)
     }
 
-    /// The links in `reply`, which answers the selection of the offer `number`. Some may be of other children.
+    /// The whole links in `reply`, which answers the selection of the offer `number`. Some may be of other children.
     pub fn decode_reply(
         &mut self,
         number: usize,
         mut reply: &[u8],
     ) -> Result<Vec<Link>, DecodeError> {
         let offer = &mut self.offers[number];
-        offer.block_checksums = (offer.checked.chunks(PREFIXES_PER_BLOCK))
+        offer.checksums = (offer.checked.chunks(LINKS_PER_BLOCK))
             .map(|_| take_checksum(&mut reply))
             .collect::<Result<_, _>>()?;
-        let mut links = decode_links(reply, &[])?;
-        let mut next_sent = offer.sent.iter().peekable();
-        for link in &mut links {
-            let position = link.child.fingerprint >> self.suffix_bits;
-            let get_position = |entry: &Entry| u64::from(entry.position);
-            let search = |entries: &[Entry]| {
-                let found = entries.binary_search_by_key(&position, get_position);
-                found.ok().map(|found| entries[found])
-            };
-            // Most links are in the order of `sent`.
-            while next_sent
-                .next_if(|it| get_position(it) < position)
-                .is_some()
-            {}
-            let entry = (next_sent
-                .next_if(|it| get_position(it) == position)
-                .copied())
-            .or_else(|| search(&offer.sent))
-            .or_else(|| search(&offer.checked));
-            let index = entry.ok_or(MALFORMED)?.index as usize;
-            replace_prefix(link, self.prefixes[index], self.suffix_bits);
-            if link.times == self.window {
-                self.checksums[index] = self.checksums[index].wrapping_add(hash_link(link));
-            }
+        for &position in &offer.completed {
+            let index = offer.checked[position as usize].1 as usize;
+            self.parents[index] = Parent::Received(take_checksum(&mut reply)?);
         }
-        Ok(links)
+        decode_links(reply, &[])
     }
 
-    /// Call it once all selections have their replies. The next selections are for the blocks that differ.
-    pub fn select_failed_blocks(&mut self) {
+    /// Call it once all selections have their replies. Returns the links of the blocks that pass their checksums, whose
+    /// children have the rank of `format` and whose times are its window. The next selections are for the other blocks.
+    pub fn check_blocks(&mut self, format: (Rank, Window)) -> Vec<Link> {
         for offer in &mut self.offers {
-            let checked = std::mem::take(&mut offer.checked);
-            offer.sent.clear();
-            for (number, block) in checked.chunks(PREFIXES_PER_BLOCK).enumerate() {
-                let checksums = block.iter().map(|it| self.checksums[it.index as usize]);
-                if offer.block_checksums.get(number) != Some(&checksums.fold(0, u64::wrapping_add))
-                {
-                    offer.sent.extend(block);
+            let Selection {
+                identity,
+                checked,
+                checksums,
+                ..
+            } = std::mem::take(offer);
+            offer.identity = identity;
+            for (number, block) in checked.chunks(LINKS_PER_BLOCK).enumerate() {
+                let indexes = block.iter().map(|entry| entry.1 as usize);
+                let links = indexes
+                    .clone()
+                    .filter_map(|index| match self.parents[index] {
+                        Parent::Received(parent) | Parent::Confirmed(parent) => {
+                            Some([self.children[index], parent])
+                        }
+                        Parent::NotOffered | Parent::Requested => None,
+                    });
+                if checksums.get(number) != Some(&compute_checksum(links)) {
+                    (offer.whole).extend(block.iter().map(|entry| u64::from(entry.0)));
+                    continue;
+                }
+                for index in indexes {
+                    if let Parent::Received(parent) = self.parents[index] {
+                        self.parents[index] = Parent::Confirmed(parent);
+                    }
                 }
             }
         }
+        let parents = std::mem::take(&mut self.parents);
+        let links =
+            (self.children.iter().zip(parents)).filter_map(|(&child, parent)| match parent {
+                Parent::Confirmed(parent) => {
+                    Some(PartitionLinks::expand_link(format, [child, parent]))
+                }
+                _ => None,
+            });
+        links.collect()
     }
 }
 
@@ -266,22 +270,24 @@ mod tests {
 
     /// All links that the owner of `children` receives from `nodes`.
     fn exchange_links(nodes: &[Vec<Link>], children: &[u64], bit_count: u8) -> Vec<Link> {
-        let format = (PrefixBits::new(bit_count).unwrap(), WINDOW);
-        let packs = Vec::from_iter(nodes.iter().map(|links| encode_links(links.clone(), &[])));
-        let (mut offered, mut links) = (OfferedLinks::new(children, format), Vec::new());
+        let bits = PrefixBits::new(bit_count).unwrap();
+        let packs = Vec::from_iter(
+            nodes
+                .iter()
+                .map(|it| PartitionLinks::from_links(2, WINDOW, it)),
+        );
+        let (mut offered, mut links) = (OfferedLinks::new(children, bits), Vec::new());
         for pack in &packs {
-            offered
-                .add_offer(&encode_offer(pack, format.0).unwrap())
-                .unwrap();
+            offered.add_offer(&encode_offer(pack, bits)).unwrap();
         }
         for _ in 0..2 {
             for (number, pack) in packs.iter().enumerate() {
                 if let Some(selection) = offered.encode_selection(number) {
-                    let reply = answer_selection(pack, format, &selection).unwrap();
+                    let reply = answer_selection(pack, &selection).unwrap();
                     links.extend(offered.decode_reply(number, &reply).unwrap());
                 }
             }
-            offered.select_failed_blocks();
+            links.extend(offered.check_blocks((2, WINDOW)));
         }
         assert!((0..packs.len()).all(|number| offered.encode_selection(number).is_none()));
         links
@@ -338,12 +344,11 @@ mod tests {
 
     #[test]
     fn selection_for_another_offer_is_rejected() {
-        let format = (PrefixBits::new(33).unwrap(), WINDOW);
-        let [pack, other] = [0, 1].map(|it| encode_links(vec![build_link(it, it)], &[]));
-        let mut offered = OfferedLinks::new(&list_children(0..2), format);
-        offered
-            .add_offer(&encode_offer(&pack, format.0).unwrap())
-            .unwrap();
-        assert!(answer_selection(&other, format, &offered.encode_selection(0).unwrap()).is_err());
+        let (bits, children) = (PrefixBits::new(33).unwrap(), list_children(0..2));
+        let [pack, other] =
+            [0, 1].map(|it| PartitionLinks::from_links(2, WINDOW, &[build_link(it, it)]));
+        let mut offered = OfferedLinks::new(&children, bits);
+        offered.add_offer(&encode_offer(&pack, bits)).unwrap();
+        assert!(answer_selection(&other, &offered.encode_selection(0).unwrap()).is_err());
     }
 }

@@ -1,8 +1,8 @@
-//! Encodes a node's links for the owners of hash partitions, from one read of its pairs for each hour.
+//! Splits a node's links among the owners of hash partitions, from one read of its pairs for each hour.
 
 use super::collect::{LinkCollector, build_link};
 use super::node::{Children, LOWEST_ID, is_short_key, visit_links};
-use super::{Link, LinkContext, TooManyLinks, encode_links, get_partition};
+use super::{Link, LinkContext, PartitionLinks, TooManyLinks, get_partition};
 use crate::{IdFilter, scale_hash};
 use insitu_model::links::{LinkSnapshot, Pair};
 use insitu_query::Micros;
@@ -122,7 +122,7 @@ impl Buckets {
     }
 }
 
-/// The links of the `needed` children of `rank`, with their times cut to the context's window, encoded by partition.
+/// The links of the `needed` children of `rank`, with their times cut to the context's window, by partition.
 /// `needed` has one entry for each partition. A constant has a link to itself. Fails once `reserve_bytes` refuses their
 /// size so far.
 pub fn pack_partitions(
@@ -130,13 +130,14 @@ pub fn pack_partitions(
     context: LinkContext<'_>,
     (rank, needed): (Rank, &[NeededChildren]),
     mut reserve_bytes: impl FnMut(usize) -> bool,
-) -> Result<Vec<Vec<u8>>, TooManyLinks> {
+) -> Result<Vec<PartitionLinks>, TooManyLinks> {
     let window = context.get_pair_window();
     let length = match window.until.saturating_sub(window.since) / HOUR {
         ..=MAX_SEPARATE_HOURS => HOUR.cast_unsigned(),
         _ => u64::MAX,
     };
-    let (mut packs, mut byte_count) = (vec![Vec::<u8>::new(); needed.len()], 0);
+    let empty = PartitionLinks::from_links(rank, context.window, &[]);
+    let (mut packs, mut byte_count) = (vec![empty; needed.len()], 0);
     let mut pack_links = |mut links: Vec<Link>| {
         links.retain_mut(|link| {
             link.times = link.times.intersect(context.window);
@@ -144,11 +145,10 @@ pub fn pack_partitions(
         });
         let get_index = |link: &Link| get_partition(link.child, needed.len() as u32) as usize;
         for links in links.chunk_by(|left, right| get_index(left) == get_index(right)) {
-            let bytes = encode_links(links.to_vec(), &[]);
             let pack = &mut packs[get_index(&links[0])];
-            byte_count += bytes.len();
-            pack.reserve_exact(bytes.len());
-            pack.extend(bytes);
+            byte_count -= pack.get_size_bytes();
+            pack.add_links(links);
+            byte_count += pack.get_size_bytes();
         }
         reserve_bytes(byte_count)
     };
@@ -165,6 +165,7 @@ pub fn pack_partitions(
         search.visit_links(PAIR_LIMITS, &mut pack_links)?;
         since = until;
     }
+    packs.iter_mut().for_each(PartitionLinks::finish);
     Ok(packs)
 }
 
