@@ -70,4 +70,4 @@ While over about 15 queries fetch on one coordinator, a page's share falls below
 A broad pattern with links ended up to 14 s after its timeout. Each round after the deadline got its own 500 ms, and each loss of a node with pairs repeated the link rounds.
 With a crash every 300 ms, the simulation ended 12.4 s late. A join now gets 2 s in all, and it ends 2.0 s late with the earlier revision's result.
 
-Its 3 GB remain: the owners pull every pair of the window, although only one request in 22 is needed. Sending each node a filter of the needed IDs would cost 1.2 bytes for each ID and node, about 0.2 GB (computed).
+The owners then pulled every pair of the window, which took 3 GB. [broad-links.md](broad-links.md) has the filters and offers that replaced that.

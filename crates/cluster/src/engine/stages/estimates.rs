@@ -15,6 +15,7 @@ use insitu_model::sample::TraceSample;
 use insitu_protocol::runtime::run_until;
 use insitu_protocol::timeouts::SAMPLE_TIMEOUT;
 use insitu_query::pattern::Pattern;
+use tokio::time::Instant;
 
 /// Records the estimate for this pass and the later ones. `counted` has the tuples of the first round, and `manifest`
 /// and `volume` are theirs. The manifest of `pass` stays as it is, so a node that gives no sample keeps its range.
@@ -38,10 +39,14 @@ pub(super) async fn estimate_count(
     sample_pass.has_first_round = true;
     sample_pass.round_timeout = (rule != CutRule::Complete).then_some(SAMPLE_TIMEOUT);
     let count = count_sample(&mut sample_pass, pattern, counted, volume, is_scanning);
-    let end = context.wait_until_overdue();
+    let (started, end) = (Instant::now(), context.wait_until_overdue());
     let estimate = run_until(count, end).await.flatten();
     let mut early_revisions = context.early_revisions.lock();
     early_revisions.estimate = estimate;
+    // The links were most of the whole join's work, and the join of a shorter range would replace them.
+    if estimate.is_some() && sample_pass.calls.last_link_round.is_some() && !volume.reads_spans {
+        early_revisions.whole_join_duration = Some(started.elapsed());
+    }
     early_revisions.unsampled_node_count = sample_pass.manifest.list_losses().len();
 }
 

@@ -1,0 +1,79 @@
+# Broad steps with linked IDs
+
+## Problem
+
+On 128 one-core machines with a full-size hour each, `{service:gateway}` (7.8 million traces) took 13.3 s and 1,797 MB, against a target of 2 s and 250 MB. `{tenant:t-3}` (347,000)
+took 4.2 s and 806 MB, against 0.5 s and 75 MB. That is bug 1426. Seven gateways log three lines for each request ID, and 24 hosts log about a million pairs each, three for each request.
+
+The figures below are from 128 agents on one machine, each pinned to one of 14 cores. Their logs were the generator's hour of `realistic,proxy`, reduced to the lines with a request ID,
+that tenant or an error. So the counts of IDs, pairs and tuples are the real ones, and the storage has less to read. Bytes repeat within 10%. CPU times are inflated by other work on that machine,
+and wall times are bound by its 14 cores. Every run had the count of the earlier build.
+
+## The limit
+
+The network costs a core 9 ms for each MB, and the storage reads a gateway's tuples or a host's pairs in about 50 ms.
+
+| | Bytes, on one hop | Time |
+| --- | --- | --- |
+| `{service:gateway}` | 150 MB: each request ID to an owner (44), its parent (62), and each trace to the node that counts it (44) | 0.5 s: a gateway and a host each read and send for 0.1 to 0.15 s, an owner takes as long, and 8 rounds take 15 ms each |
+| `{tenant:t-3}` | 55 MB: 6 million tuples as sets (37), filters (10), and each needed link once (8) | 0.25 s: two reads of 50 ms, and 10 rounds |
+
+## Where it went
+
+- **The link rounds ran twice.** That was the "two passes" of [real-machines.md](real-machines.md), and no effect of the size. A join starts with [a short range](growing-ranges.md) and extrapolates its duration.
+  With links that duration is nearly all fixed, since pairs are read in whole hours. So a sixth of the window ran next, and its owners pulled all pairs too.
+- **A host read its pairs five times** for each link round, since a collector holds 262,144 links, and sorted them again and again: 2.2 to 2.5 s of CPU.
+- **A gateway looked up each tuple's link three times:** for the count, and for two passes of the join, since its 3.4 million tuples were over the limit of one. That was half of its 4 s.
+- **Each pair crossed the network three times on two hops,** needed or not.
+
+## Designs
+
+`{service:gateway} -n 0`, with the mean CPU time of a gateway and of a host with pairs. All rows but the first have the changes under "CPU time".
+
+| Design | MB | Gateway, ms | Host, ms | Flags |
+| --- | --- | --- | --- | --- |
+| Before | 1,599 to 1,643 | 3,890 to 4,090 | 2,160 to 2,480 | |
+| All links, through relays | 927 | 760 | 340 | `--plan-prefix-bits 0 --plan-direct-shuffle false` |
+| All links, on one hop | 512 | 680 to 710 | 350 | `--plan-prefix-bits 0` |
+| Offers, through relays | 573 | 760 | 430 | `--plan-direct-shuffle false` |
+| Offers from encoded links, with each child's low bits, on one hop | 344 | 770 to 860 | 580 to 700 | Replaced |
+| **Offers from a sorted array, on one hop** | **313 to 320** | 700 to 770 | 370 to 400 | |
+
+`{tenant:t-3}`:
+
+| Design | MB | Host, ms | Flags |
+| --- | --- | --- | --- |
+| Before | 688 to 885 | 1,090 to 1,260 | |
+| All links, on one hop | 419 | 300 | `--plan-semi-join off --plan-prefix-bits 0` |
+| Offers | 129 | 290 | `--plan-semi-join off` |
+| **Filters** | **123 to 136** | 170 to 200 | |
+| Filters, offers of what passes, and prefix sets in the join | 87 | 180 | `--plan-prefix-bits 32` |
+
+**Filters** (`leaf/link_packs.rs`). Each owner sends a Bloom filter of its IDs, and a host waits for all of them and reads once. It then holds only the needed links, which also suits a long window.
+A filter from the coordinator would take its one core 60 ms here and 1.7 s for 5 million IDs on 1,000 nodes (computed). The sorted set is a fifth smaller, but takes 5 bytes for each ID once it is decoded.
+
+**Offers** (`join/src/links/offers.rs`). A filter of 7.8 million IDs would be as large as a host's links, and cannot tell the second copy of a link from a second parent. So a host sends 2 bytes for each link, one host
+adds the parent, and checksums of 64 bits show that the others have that same link. They are the checksums of [prefix sets](prefix-sets.md), with the same risk. Offers also select, so no count of the pairs is needed to choose a plan.
+
+**One hop** (`leaf/pull.rs`). Relays keep connections few when all nodes send. With 7 or 24 senders they only double the bytes, and a quarter of them are busy senders themselves.
+
+## CPU time
+
+- A host scatters its pairs into 256 hash ranges in one read, and sorts each in the cache. Only a child with several pairs goes through the collector.
+- A gateway keeps the result of its one pass of lookups, without the tuples that the join would drop. That leaves 1.2 million, so the join needs one pass and no read. It takes 28 MB more, if those are free.
+- A lookup has a path without allocation or sort for an ID with at most one link, and the loads of 64 tuples overlap. It takes 60 ns for each tuple in place of 160.
+- Seven eighths of a short range with links, up to 0.5 s, count as fixed. After an estimate, which has linked all IDs, the whole window is next. Otherwise a slow first revision led to 630 MB in place of 290.
+
+## Wrong guesses
+
+- The first offers cost a host 280 ms more than sending everything, to save 63 ms of network. It decoded its links in each of three rounds.
+- Offers were to help every broad step. Copies of a link that holds for only a part of the window differ in their times, so all are sent. With `--margin 10m` that is every link: 767 MB, against 712 without offers.
+  A window of over an hour has the same cost, but there the offers also drop the pairs of the margins, which these logs lack.
+
+## What stands in the way
+
+- **250 MB.** Computed, the 313 are the IDs (44), offers (42), selections and checksums (20), parents (62), whole links (20), the links' return to the gateways (64), the join (45), and the first range.
+  Only the return is avoidable. An owner would have to keep the linked tuples and be a sender of the join, of the sample and of each later page, so its loss would repeat the link rounds. That is not built.
+- **75 MB.** About 70 of the 125 are the join of 6 million tuples from 109 nodes, which has no link in it. Prefix sets bring the total to 87 MB, and one hop to 109, but for two more rounds or 5,000 connections. Neither saved time.
+- **Time.** The phases do not overlap: the gateways list their IDs, the hosts read their pairs, and the gateways look up their tuples. The hosts could start at once, but the number of partitions and
+  the window come from the lists. The first, short range adds a read of all pairs and five rounds, which is a large part of the tenant's 0.5 s.
