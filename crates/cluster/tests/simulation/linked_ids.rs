@@ -18,6 +18,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 const TRACE_COUNT: u32 = 100;
+pub const LINKED_WORDS: [&str; 4] = ["proxied", "routed", "batched", "short"];
 const PATTERNS: [&str; 7] = [
     "{proxied}",
     "{error}",
@@ -28,11 +29,12 @@ const PATTERNS: [&str; 7] = [
     "{short} or {proxied} times 2",
 ];
 
-pub fn create_fleet(rng: &mut StdRng, node_count: usize) -> Fleet {
+/// Each node logs some of `linked_words`.
+pub fn create_fleet(rng: &mut StdRng, node_count: usize, linked_words: &[&'static str]) -> Fleet {
     let mut events = generate_events(rng.random(), node_count, TRACE_COUNT);
     for events in &mut events {
         // A node takes part only in the link rounds for its kinds of IDs.
-        let mut words = vec!["proxied", "routed", "batched", "short"];
+        let mut words = linked_words.to_vec();
         words.retain(|_| rng.random_bool(0.6));
         for event in events {
             if !words.is_empty() && rng.random_bool(0.6) {
@@ -44,7 +46,9 @@ pub fn create_fleet(rng: &mut StdRng, node_count: usize) -> Fleet {
 }
 
 async fn start_fleet(rng: &mut StdRng, node_count: usize) -> Fleet {
-    create_fleet(rng, node_count).start_agents().await
+    create_fleet(rng, node_count, &LINKED_WORDS)
+        .start_agents()
+        .await
 }
 
 fn draw_linked_request(rng: &mut StdRng) -> Request {

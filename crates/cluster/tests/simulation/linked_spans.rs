@@ -3,7 +3,7 @@
 use crate::calls::check_order;
 use crate::checker::check_answer;
 use crate::fleet::*;
-use crate::linked_ids::create_fleet;
+use crate::linked_ids::{LINKED_WORDS, create_fleet};
 use crate::random_faults::{Workload, choose, draw_request, run_seeds_of, run_workload};
 use crate::store::Event;
 use insitu_cluster::Limits;
@@ -51,7 +51,9 @@ fn faults_lose_no_linked_line_of_an_outline() {
     run_seeds_of("0..32", |seed| {
         let workload = Workload {
             create_fleet: |seed, node_count| {
-                create_fleet(&mut StdRng::seed_from_u64(seed), node_count)
+                // With 64-bit IDs, the links are read from the lines.
+                let words = &LINKED_WORDS[..if seed % 4 == 0 { 4 } else { 3 }];
+                create_fleet(&mut StdRng::seed_from_u64(seed), node_count, words)
             },
             draw_request: |rng| {
                 let mut request = Request {
@@ -85,7 +87,7 @@ fn slow_outlines_are_not_repeated_for_growing_ranges() {
         let events = vec![(0..TRACE_COUNT).map(build_event).collect()];
         let fleet = Fleet::new(1, events, Limits::default());
         let fleet = fleet.start_agents().await;
-        fleet.slow_down_scans(0, std::time::Duration::from_millis(100));
+        fleet.slow_down_scans(0, std::time::Duration::from_millis(500));
         let request = build_traces_request("{ok} span_duration<1s");
         let summary = fleet.run_query(0, &request).await.summary;
         assert_eq!(summary.count.total, u64::from(TRACE_COUNT));

@@ -420,9 +420,22 @@ fn check_query(
 
 #[test]
 fn random_links_equal_brute_force() {
-    for seed in 0..get_seed_count(12) {
+    check_random_links(get_seed_count(12), true);
+}
+
+/// Only then the index alone gives the members.
+#[test]
+fn random_links_without_short_ids_equal_brute_force() {
+    check_random_links(get_seed_count(6), false);
+}
+
+fn check_random_links(seed_count: u64, has_short_ids: bool) {
+    for seed in 0..seed_count {
         let mut random = StdRng::seed_from_u64(seed);
-        let events = create_events(&mut random);
+        let mut events = create_events(&mut random);
+        for event in events.iter_mut().filter(|_| !has_short_ids) {
+            event.values[0].retain(|trace_id| trace_id.len() > 16);
+        }
         let root = tempfile::tempdir().unwrap();
         let mut fleets = [Vec::new(), Vec::new()];
         for node in 0..NODE_COUNT {
