@@ -13,7 +13,7 @@ A join on owners is split by hash, so its finished partitions are the answer for
 
 With a factor of 6, an hour has ranges of 10 minutes and 100 s, and all ranges together add a fifth to the work. With 8, the second would be under a minute. Most queries pay for the first
 range only: its duration, divided by its share of the source step's tuples, predicts the whole join, and ranges are skipped while a longer one fits a third of the remaining time.
-That prediction includes the fixed cost, so it errs towards more ranges. The share is counted and not taken from the length, since a burst that has ended leaves the newest range empty.
+That prediction includes the fixed cost, so it errs towards more ranges. It leaves out the [outlines](span-query-speed.md). The share is counted and not taken from the length, since a burst that has ended leaves the newest range empty.
 
 The four removals stay. An attempt runs on a copy of the pass's state, and a node that has left it for a deadline or a budget is the sign of a limit. That covers any further place too.
 
