@@ -10,8 +10,6 @@ use bytes::{Bytes, BytesMut};
 pub const MAX_TEXT_FRAME_BYTES: usize = 256 << 10;
 /// Less text stays inside its message, so that the next hop can compress it together with that of other nodes.
 const MIN_COMPRESSED_TEXT_BYTES: usize = 32 << 10;
-/// The same for text that is already that of several nodes.
-const MIN_COMPRESSED_CONCATENATION_BYTES: usize = 8 << 10;
 /// From this size on, a frame is sent by itself, which saves three copies on each hop.
 const MIN_SEPARATE_FRAME_BYTES: usize = 8 << 10;
 
@@ -78,6 +76,16 @@ impl Frame {
 
     /// Concatenates the small text frames of `frames`. Unless `is_loopback`, it also compresses the larger results.
     pub fn pack(frames: Vec<Frame>, is_loopback: bool) -> impl Iterator<Item = Frame> {
+        let min_bytes = if is_loopback {
+            usize::MAX
+        } else {
+            MIN_COMPRESSED_TEXT_BYTES
+        };
+        Frame::pack_above(frames, min_bytes)
+    }
+
+    /// Like [`Frame::pack`], and compresses each result of at least `min_bytes`.
+    pub fn pack_above(frames: Vec<Frame>, min_bytes: usize) -> impl Iterator<Item = Frame> {
         let is_small_text = |frame: &Frame| {
             frame.header.kind == FrameKind::Text && frame.bytes.len() < MAX_TEXT_FRAME_BYTES
         };
@@ -86,23 +94,17 @@ impl Frame {
         let concatenated = std::iter::from_fn(move || {
             let first = small.next()?;
             if small.peek().is_none() {
-                return Some((first, MIN_COMPRESSED_TEXT_BYTES));
+                return Some(first);
             }
             let mut text = BytesMut::from(first.bytes);
             while let Some(next) = small.next_if(|_| text.len() < MAX_TEXT_FRAME_BYTES) {
                 text.extend_from_slice(&next.bytes);
             }
-            let frame = Frame::new(first.header.node, FrameKind::Text, text);
-            Some((frame, MIN_COMPRESSED_CONCATENATION_BYTES))
+            Some(Frame::new(first.header.node, FrameKind::Text, text))
         });
-        let others = others.into_iter().map(|it| (it, MIN_COMPRESSED_TEXT_BYTES));
-        others.chain(concatenated).map(move |(frame, min_bytes)| {
+        others.into_iter().chain(concatenated).map(move |frame| {
             let is_large = frame.header.kind == FrameKind::Text && frame.bytes.len() >= min_bytes;
-            if is_large && !is_loopback {
-                frame.compress()
-            } else {
-                frame
-            }
+            if is_large { frame.compress() } else { frame }
         })
     }
 

@@ -12,6 +12,8 @@ use std::sync::Arc;
 
 /// The lines of fewer timelines cost the coordinator less than a connection to each relay costs the client.
 const MIN_TRACE_COUNT: u64 = 20;
+/// Less text is not worth the wait for an acknowledgement.
+const MIN_DELIVERED_TEXT_BYTES: usize = 8 << 10;
 
 /// On the coordinator, lets the relays of `session` deliver its lines. `None` if that would not pay.
 pub(super) fn offer_relays(session: &Arc<Session>) -> Option<RelayOffer> {
@@ -58,8 +60,8 @@ pub(super) fn deliver_lines(
 }
 
 async fn deliver_block(session: &Session, key: u64, block: &mut Block) {
-    block.frames = Frame::pack(std::mem::take(&mut block.frames), false).collect();
-    // Text that is too short to be compressed is not worth the wait for an acknowledgement.
+    block.frames =
+        Frame::pack_above(std::mem::take(&mut block.frames), MIN_DELIVERED_TEXT_BYTES).collect();
     let is_large = |frame: &Frame| matches!(frame.header.kind, FrameKind::CompressedText { .. });
     let frames = Vec::from_iter(block.frames.iter().filter(|it| is_large(it)).cloned());
     if frames.is_empty() {
