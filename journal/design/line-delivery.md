@@ -61,7 +61,7 @@ The key comes from the coordinator, not from the query's secret. The client choo
 
 A new command-line process pays for 16 handshakes: 9 ms of CPU, also if nothing matches. Its flagship took 177 ms instead of 188, as medians of 16 alternating runs. A relay takes about 0.5 ms more.
 
-Sending the reference without the acknowledgement, as a planted error, fails the simulation's `deliveries` tests.
+Sending the reference without the acknowledgement, as a planted error, fails the simulation's test of a missing acknowledgement. Its seeded test still had right answers, presumably since a client that lacks a delivery turns to another coordinator.
 
 ### Columns
 

@@ -2,7 +2,8 @@
 
 use crate::fleet::*;
 use crate::network::{CLIENT, LinkFault};
-use crate::random_faults::{FAULTS, PrintOnPanic, choose, run_seeds_of};
+use crate::prefetch::run_beside_faults;
+use crate::random_faults::{choose, run_seeds_of};
 use crate::revisions::{read_revisions, run_with_revisions, with_revisions};
 use futures::future::{join, join_all};
 use insitu_cluster::Limits;
@@ -144,18 +145,6 @@ async fn run_seed(seed: u64) {
     fleet.switch.state.lock().latency_ms = 1..6;
     let relay = rng.random_range(RELAYS);
     let faulty_nodes = [relay, rng.random_range(RELAYS.end..NODE_COUNT)];
-    let mut context = String::new();
-    let faults = join_all(faulty_nodes.map(|node| {
-        let fault = choose(rng, &FAULTS);
-        let (start_ms, duration_ms) = (rng.random_range(0..45), choose(rng, &[70, 450, 1_500]));
-        context += &format!("{fault:?} on {node} at {start_ms} for {duration_ms} ms, ");
-        async move {
-            sleep(Duration::from_millis(start_ms)).await;
-            fleet.set_fault(node, fault, true);
-            sleep(Duration::from_millis(duration_ms)).await;
-            fleet.set_fault(node, fault, false);
-        }
-    }));
     let cuts = join_all(RELAYS.step_by(2).map(|relay| {
         let (from, to) = choose(rng, &[(relay, CLIENT), (CLIENT, relay)]);
         let times_ms = [rng.random_range(0..45), rng.random_range(1..200)];
@@ -169,16 +158,15 @@ async fn run_seed(seed: u64) {
             }
         }
     }));
-    let _guard = PrintOnPanic(&context);
-    let request = build_flagship();
-    let (revisions, _) = join(run_with_revisions(fleet, 0, &request), join(faults, cuts)).await;
-    let losses = revisions.last().unwrap().list_losses();
-    assert!(
-        losses.iter().all(|(node, _)| faulty_nodes.contains(node)),
-        "a healthy node is lost: {losses:?}"
+    let (request, context) = (
+        build_flagship(),
+        "cuts between relays and the client".into(),
     );
-    sleep(Duration::from_secs(12)).await;
-    fleet.assert_idle();
+    join(
+        run_beside_faults((fleet, &request), rng, (faulty_nodes, 45), context),
+        cuts,
+    )
+    .await;
 }
 
 #[test]

@@ -193,10 +193,29 @@ async fn run_seed(seed: u64) {
         rng.random_range(PAYMENT_NODES.start..GATEWAY_NODES.end),
         rng.random_range(1..PAYMENT_NODES.start),
     ];
-    let mut context = format!("{words:?} on the straggler");
+    let context = format!("{words:?} on the straggler");
+    run_beside_faults(
+        (fleet, &build_flagship()),
+        rng,
+        (faulty_nodes, 100),
+        context,
+    )
+    .await;
+}
+
+/// Runs `request` on node 0, while each of `faulty_nodes` gets a random fault that starts before `max_start_ms`.
+pub async fn run_beside_faults(
+    (fleet, request): (&Fleet, &Request),
+    rng: &mut StdRng,
+    (faulty_nodes, max_start_ms): ([usize; 2], u64),
+    mut context: String,
+) {
     let faults = join_all(faulty_nodes.map(|node| {
         let fault = choose(rng, &FAULTS);
-        let (start_ms, duration_ms) = (rng.random_range(0..100), choose(rng, &[70, 450, 1_500]));
+        let (start_ms, duration_ms) = (
+            rng.random_range(0..max_start_ms),
+            choose(rng, &[70, 450, 1_500]),
+        );
         context += &format!(", {fault:?} on {node} at {start_ms} for {duration_ms} ms");
         async move {
             sleep(Duration::from_millis(start_ms)).await;
@@ -206,7 +225,7 @@ async fn run_seed(seed: u64) {
         }
     }));
     let _guard = PrintOnPanic(&context);
-    let (revisions, _) = join(run_with_revisions(fleet, 0, &build_flagship()), faults).await;
+    let (revisions, _) = join(run_with_revisions(fleet, 0, request), faults).await;
     let losses = revisions.last().unwrap().list_losses();
     assert!(
         losses.iter().all(|(node, _)| faulty_nodes.contains(node)),
