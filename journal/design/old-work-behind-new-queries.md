@@ -32,7 +32,7 @@ Each row is one run with the same seed, and times are to the useful answer in ms
 | Also the agents' changes for scans and timeouts | 205 | 359 | 497 | 335 | 497 |
 
 The benchmark's change is no gain for users, and was not measured apart from the client's. **The changes of the last four rows of causes were not timed on processes.** In the simulation, a first revision beside a resumed node takes under 100 ms instead of waiting for it. The long spread has no test.
-**The target of 500 ms on many machines is not shown.** Two runs of `insitu-bench incident --short` with all changes were void, since a compiler shared their CPUs, and both builds took over 10 s.
+**The target of 500 ms on many machines is not shown.** Two runs of `insitu-bench incident --short` with all changes were void, since a compiler shared their CPUs, and both builds took over 10 s. So was a repeat on the 160 agents with a second seed.
 
 **Did the bug fixes since 0.4.0 slow the incident down?** Not measurably. In that command with `--cpu-slowdown 2 --useful-only`, alternately, 0.4.0 had a p50 of 160 and 174 ms and a slowest query of 774 and 2,166. The build before these changes had 199 and 153, and 2,774 and 1,429.
 In both, the slowest came when the unindexed node finished. On the 160 agents, 0.4.0 had a p50 of 223 against 287, in one run each.
