@@ -40,7 +40,7 @@ chunks are cold, and is limited to what the disk does in 20 ms. No slow disk was
 | The prefetch | The cold payment node's CPU time: 4.6, 5.6 and 7.2 s before; 2.2, 2.3 and 3.8 after. Nearly all of the gain in wall time |
 | The links of a round of outlines come from the index's pairs, without names, for parents packed into 6 bytes | That phase: 0.52 to 0.73 s before, 0.24 to 0.38 after, and 81 to 1 MB of logs. On 128 agents, 145 to 79 MB between them |
 | The time of outlines no longer counts when [growing ranges](growing-ranges.md) are skipped, since they end at the deadline with the newest traces anyway | In the simulation, 17% fewer IDs are looked up. `--sort duration` below has it too |
-| Up to 64 owners in a round instead of 16 | Not measured apart: one round instead of three needs 44 nodes with a core each |
+| Up to 64 owners in a round instead of 16 | Not measured apart. On the 128 machines the limit on links still forces four rounds, so it gains nothing there yet |
 | A filter of fingerprints that grows with the set; cheaper tests for durations; fewer allocations per line | Together about a tenth of a warm node's CPU time, which is near the noise |
 
 Three alternating runs, in seconds. The machine was busiest in the third. All records of each pair were equal, byte for byte.
@@ -62,12 +62,22 @@ Three alternating runs, in seconds. The machine was busiest in the third. All re
 
 ## What stands in the way
 
-The target is missed: one run on the 128 machines took 7.6 s. Here, cold, the payment node still computes for 2.2 s, and waits for the disk between its batches, since it parses none meanwhile. The other phases add about 1 s.
+The target is missed. Two runs on the 128 machines took 7.6 and 7.5 s, and the calls of the second show why:
+
+| Phase | Seconds | What it waited for |
+| --- | --- | --- |
+| Count, newest range and join | 0.6 | The checkout nodes |
+| Links, five rounds | 1.0 | The first was repeated, probably since its replies exceeded `MAX_LINK_BYTES`. The outlines then took four rounds instead of one |
+| Outlines, four rounds | 5.8 | Half of the reads had ended 0.06 to 0.18 s into each round. The last was always that of one email node, after 1.1, 1.7, 2.1 and 0.3 s, of which it computed for 3.0 s in all |
+| Fetch | 0.1 | |
+
+One round would save about 1 s. That takes a limit on distinct links and not on their bytes, since several nodes send each. The rest is the busiest node's lines.
+On one machine, the cold payment node still computes for 2.2 s, and waits for the disk between its batches, since it parses none meanwhile. The other phases add about 1 s.
 
 | Design | Why not |
 | --- | --- |
 | Read only the lines of the steps | Any other line of the trace, on any node, may share one of the two span IDs and lie between them ([calls.md](calls.md)) |
-| Prefetch the next batch while this one is parsed | It would hide at most the 0.6 s that the node waits. Not built |
+| Prefetch the next batch while this one is parsed, or pass the scheduler's slot to another page during the wait | It would hide at most the 0.6 s that the node waits. Not built |
 | Span and parent IDs in the index, with the logs only for verdicts that depend on times | The only design below 1 s: the index's share of a line is 0.8 µs, and no log is read. The payment log has a span for each 1,490 bytes, so two 64-bit keys add 1.1% of the log to an index that is at its limit of 6.5%. Not built |
 
 `--sort duration` needs each line's stated duration, so no bound from the index can exclude a trace. Past `max_span_traces`, its candidates are listed twice, with a join for each 200,000.
