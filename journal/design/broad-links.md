@@ -28,26 +28,29 @@ The network costs a core 9 ms for each MB, and the storage reads a gateway's tup
 
 ## Designs
 
-`{service:gateway} -n 0`, with the mean CPU time of a gateway and of a host with pairs. All rows but the first have the changes under "CPU time".
+`{service:gateway} -n 0`, with the mean CPU time of a gateway and of a host with pairs. All rows but the first have the changes under "CPU time", and a row without a range is one run.
 
 | Design | MB | Gateway, ms | Host, ms | Flags |
 | --- | --- | --- | --- | --- |
-| Before | 1,599 to 1,643 | 3,890 to 4,090 | 2,160 to 2,480 | |
+| Before | 1,562 to 1,643 | 3,780 to 4,090 | 2,160 to 2,480 | |
 | All links, through relays | 927 | 760 | 340 | `--plan-prefix-bits 0 --plan-direct-shuffle false` |
 | All links, on one hop | 512 | 680 to 710 | 350 | `--plan-prefix-bits 0` |
 | Offers, through relays | 573 | 760 | 430 | `--plan-direct-shuffle false` |
 | Offers from encoded links, with each child's low bits, on one hop | 344 | 770 to 860 | 580 to 700 | Replaced |
-| **Offers from a sorted array, on one hop** | **313 to 320** | 700 to 770 | 370 to 400 | |
+| **Offers from a sorted array, on one hop** | **313 to 320** | 700 to 830 | 370 to 510 | |
 
 `{tenant:t-3}`:
 
 | Design | MB | Host, ms | Flags |
 | --- | --- | --- | --- |
-| Before | 688 to 885 | 1,090 to 1,260 | |
+| Before | 663 to 737 | 1,090 to 1,260 | |
 | All links, on one hop | 419 | 300 | `--plan-semi-join off --plan-prefix-bits 0` |
 | Offers | 129 | 290 | `--plan-semi-join off` |
-| **Filters** | **123 to 136** | 170 to 200 | |
+| **Filters** | **123 to 136** | 170 to 210 | |
 | Filters, offers of what passes, and prefix sets in the join | 87 | 180 | `--plan-prefix-bits 32` |
+
+In alternating runs on the 14 cores, the first query took 3.3 to 4.1 s in place of 14.7 to 16.0, and the second 1.1 to 1.4 s in place of 5.2 to 6.5. `{service:gateway} then {level:error}`, which links only
+the failed traces, took 1.4 s in place of 2.1 to 2.8. A gateway's peak memory rose from 199 to 209 MB, and to 223 MB after many such queries. With a third of the agents at 0.4.0, the two took 690 and 340 to 430 MB.
 
 **Filters** (`leaf/link_packs.rs`). Each owner sends a Bloom filter of its IDs, and a host waits for all of them and reads once. It then holds only the needed links, which also suits a long window.
 A filter from the coordinator would take its one core 60 ms here and 1.7 s for 5 million IDs on 1,000 nodes (computed). The sorted set is a fifth smaller, but takes 5 bytes for each ID once it is decoded.
@@ -61,8 +64,13 @@ adds the parent, and checksums of 64 bits show that the others have that same li
 
 - A host scatters its pairs into 256 hash ranges in one read, and sorts each in the cache. Only a child with several pairs goes through the collector.
 - A gateway keeps the result of its one pass of lookups, without the tuples that the join would drop. That leaves 1.2 million, so the join needs one pass and no read. It takes 28 MB more, if those are free.
-- A lookup has a path without allocation or sort for an ID with at most one link, and the loads of 64 tuples overlap. It takes 60 ns for each tuple in place of 160.
-- Seven eighths of a short range with links, up to 0.5 s, count as fixed. After an estimate, which has linked all IDs, the whole window is next. Otherwise a slow first revision led to 630 MB in place of 290.
+- A lookup has a path without allocation or sort for an ID with at most one link, and the loads of 64 tuples overlap. It takes 60 ns for each tuple here. The earlier one took about 160 on the real machines.
+- Seven eighths of a short range with links, up to 0.5 s, count as fixed. After an estimate, which has linked all IDs, the whole window is next. Without that rule, a slow first revision led to 630 MB in place of 290. The rule itself was not measured.
+
+## Tests
+
+The simulation `links_from_filters_and_offers_are_right_for_their_coverage` runs each plan with faults and with prefixes of 4 bits. It failed within 4 s on each of four planted errors: an ignored checksum,
+a filter without its first ID, no links with times of their own, and a repeated step's tuples dropped.
 
 ## Wrong guesses
 
