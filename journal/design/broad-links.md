@@ -67,6 +67,30 @@ adds the parent, and checksums of 64 bits show that the others have that same li
 - A lookup has a path without allocation or sort for an ID with at most one link, and the loads of 64 tuples overlap. It takes 60 ns for each tuple here. The earlier one took about 160 on the real machines.
 - Seven eighths of a short range with links, up to 0.5 s, count as fixed. After an estimate, which has linked all IDs, the whole window is next. Without that rule, a slow first revision led to 630 MB in place of 290. The rule itself was not measured.
 
+## On 128 machines
+
+One cluster, with the same logs for each build. Each figure is one run. The new build also had cheaper reads of the index, and lacked the rule about estimates.
+
+| | 0.4.0 | Before | After |
+| --- | --- | --- | --- |
+| `{service:gateway}` | 9.4 s, 1,060 MB | 13.2 s, 1,970 MB | 9.7 and 6.5 s, 443 and 395 MB |
+| `{tenant:t-3}` | 10.6 s, 800 MB | 6.1 s, 960 MB | 1.4 and 2.1 s, 117 and 199 MB |
+
+**The time fell far less than the bytes and the CPU time.** I had computed 2 s. The calls of the run of 6.5 s:
+
+| Phase | Starts at, s | Median call ends | Last ends | The last one |
+| --- | --- | --- | --- | --- |
+| Count, and the first range on the coordinator | 0 | | 0.84 | |
+| The gateways list their IDs, and the owners pull them | 0.84 | 1.21 | 1.48 | |
+| Offers | 1.28 | 1.92 | 3.32 | One host, with 0.35 s of CPU and 1.3 s in its run queue |
+| Selections, and then the failed blocks | 3.01 | 3.30 | 4.93 | The same host, with 50 ms of CPU and 0.65 s in its run queue |
+| The links return | 4.31 | 4.70 | 5.16 | |
+| The gateways look up their tuples | 5.14 | 5.67 | 5.76 | 0.52 s of CPU |
+| Join | 5.75 | 6.51 | 6.58 | A gateway, with 0.28 s in its run queue |
+
+Every owner waits for that host in each of three rounds, which cost about 2.4 s. What competed for its core is not known. Offers may therefore be slower than all links in one round, beside such a host.
+That comparison, and that of one hop with two, were not run on these machines.
+
 ## Tests
 
 The simulation `links_from_filters_and_offers_are_right_for_their_coverage` runs each plan with faults and with prefixes of 4 bits. It failed within 4 s on each of four planted errors: an ignored checksum,
@@ -83,5 +107,5 @@ a filter without its first ID, no links with times of their own, and a repeated 
 - **250 MB.** Computed, the 313 are the IDs (44), offers (42), selections and checksums (20), parents (62), whole links (20), the links' return to the gateways (64), the join (45), and the first range.
   Only the return is avoidable. An owner would have to keep the linked tuples and be a sender of the join, of the sample and of each later page, so its loss would repeat the link rounds. That is not built.
 - **75 MB.** About 70 of the 125 are the join of 6 million tuples from 109 nodes, which has no link in it. Prefix sets bring the total to 87 MB, and one hop to 109, but for two more rounds or 5,000 connections. Neither saved time.
-- **Time.** The phases do not overlap: the gateways list their IDs, the hosts read their pairs, and the gateways look up their tuples. The hosts could start at once, but the number of partitions and
+- **Time.** Without the slow host, the phases above add up to about 4 s. They do not overlap: the gateways list their IDs, the hosts read their pairs, and the gateways look up their tuples. The hosts could start at once, but the number of partitions and
   the window come from the lists. The first, short range adds a read of all pairs and five rounds, which is a large part of the tenant's 0.5 s.
