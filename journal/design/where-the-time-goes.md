@@ -214,3 +214,8 @@ One machine has neither a core for each coordinator nor the cost of packets, and
 1. What have the fixes since 7a553fae cost the flagship, healthy and in the incident? Both builds alternate on the same machines.
 2. What runs on a coordinator and in the client during the bursts of slow queries?
 3. Which nodes and functions take the time of the three queries of S6?
+
+## The question for the second cluster of 128
+
+What do the changes of this round gain on real machines, against 7a553fae and against the bug fixes alone? The three builds alternate, three times each.
+The local fleets count bytes and CPU time, but their wall times are bound by the cores that they share.
