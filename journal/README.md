@@ -10,6 +10,11 @@ The history behind the code: each problem, the options with their numbers, and w
 - [Peers keep a node's list of files](design/log-records.md)
 - [A limit shortens the window of a join](design/growing-ranges.md)
 - [Short queries beside broad ones](design/short-queries-beside-broad-ones.md)
+- [Broad steps with linked IDs](design/broad-links.md)
+- [Lines from the relays to the client](design/line-delivery.md)
+- [A node's lookups, and cold columns](design/node-lookups-and-cold-columns.md)
+- [Old work behind new queries](design/old-work-behind-new-queries.md)
+- [The speed of span queries](design/span-query-speed.md)
 - [One verdict for all outputs](design/one-verdict.md)
 - [Aggregates](design/aggregates.md)
 - [Alerts](design/alerts.md)
