@@ -61,7 +61,7 @@ set of winners is awaited, and asked only for the new ones.
 ## What is left
 
 The coordinator's profile is flat: 18% is context switches between the tunnel, the network thread and the engine thread, 12% the join and 5% copies. The lines cross it twice, which is 2.3 of its 3.3 MB.
-Only a client that takes the lines from the relays would remove those. The client needs about 20 ms after the page, mostly to stitch, and copies all lines of each revision that is not final.
+Only a client that takes the lines from the relays would remove those, as it [now does](line-delivery.md). The client needs about 20 ms after the page, mostly to stitch, and copies all lines of each revision that is not final.
 
 While over about 15 queries fetch on one coordinator, a page's share falls below the flagship's lines, although they arrive compressed to a fifth. Each query then measures its traces and fetches again, which adds to the overload.
 
