@@ -418,12 +418,60 @@ fn date_that_is_the_value_of_a_last_pair_dates_no_line() {
 #[test]
 fn read_time_of_a_shipper_supplies_the_zone_if_most_records_have_it() {
     let shipped = r#"{"date":1793354403.1,"event":"slow","timestamp":"2026-10-30 03:00:03"}"#;
+    let list_times = |lines: &[&str]| list_times_with(&FormatConfig::default(), MODIFIED, lines);
     assert_eq!(list_times(&[shipped; 3]), ["10:00:03"; 3]);
+    let local_time = &list_times(&[r#"{"timestamp":"2026-10-30 02:00:03"}"#])[0];
+    let shipped = &shipped.replace("03:00:03", "02:00:03");
     let payload = r#"{"date":1793350000.1,"event":"slow","timestamp":"2026-10-30 03:00:03"}"#;
     assert_eq!(
         list_times(&[payload, payload, payload, shipped])[3],
-        "03:00:03"
+        *local_time
     );
+}
+
+/// Bug 2501.
+#[test]
+fn time_of_a_payload_supplies_no_zone() {
+    let (configured, unconfigured) = (make_config("UTC"), FormatConfig::default());
+    for (name, config) in [
+        ("date", &configured),
+        ("start_time", &configured),
+        ("start_time", &unconfigured),
+        ("end_time", &unconfigured),
+        ("created", &unconfigured),
+    ] {
+        let own = r#""event":"failed","timestamp":"2026-10-30 10:00:03"}"#;
+        let expected = list_times_with(config, MODIFIED, &[&*format!("{{{own}"); 3]);
+        for lead in [-86_400, -3600, -900, 900, 3600] {
+            let record = format!(r#"{{"{name}":{}.123456,{own}"#, 1_793_354_403 + lead);
+            let times = list_times_with(config, MODIFIED, &[&*record; 3]);
+            assert_eq!(times, expected, "{record}");
+        }
+    }
+}
+
+/// Bug 2504.
+#[test]
+fn long_name_of_a_standard_time_follows_the_daylight_saving_of_the_source() {
+    for (local_time, zone, expected) in [
+        ("07-15 12:00:00 Central European Time", "Europe/Berlin", "07-15T10"),
+        ("01-15 12:00:00 Central European Time", "Europe/Berlin", "01-15T11"),
+        ("07-15 12:00:00 Central European Time", "Africa/Algiers", "07-15T11"),
+        ("07-15 12:00:00 Central European Summer Time", "Europe/Helsinki", "07-15T10"),
+        ("07-15 12:00:00 Pacific Standard Time", "America/Los_Angeles", "07-15T19"),
+        ("07-15 12:00:00 Mountain Standard Time", "America/Phoenix", "07-15T19"),
+        ("07-15 12:00:00 Central Daylight Time", "America/New_York", "07-15T17"),
+        ("07-15 12:00:00 Greenwich Mean Time", "Europe/London", "07-15T12"),
+        ("07-15 12:00:00 China Standard Time", "Europe/Berlin", "07-15T04"),
+        ("07-15 12:00:00 Arabian Standard Time", "Asia/Dubai", "07-15T08"),
+        ("07-15 12:00:00 Arabian Standard Time", "Asia/Riyadh", "07-15T09"),
+        ("03-08 01:00:00 Pacific Standard Time", "America/Los_Angeles", "03-08T09"),
+        ("10-25 02:00:00 Central European Standard Time", "Europe/Berlin", "10-25T01"),
+    ] {
+        let line = format!("2026-{local_time} ERROR stuck");
+        let times = list_times_with(&make_config(zone), MODIFIED, &[&line]);
+        assert_eq!(times, [format!("2026-{expected}:00:00")], "{line} in {zone}");
+    }
 }
 
 #[test]

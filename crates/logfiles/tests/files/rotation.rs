@@ -548,3 +548,31 @@ fn passes_of_shred_over_a_rotation_are_no_logs() {
         }
     }
 }
+
+/// Bug 2502.
+#[test]
+fn log_with_an_overwritten_start_is_still_read() {
+    for (name, length) in [
+        ("app.log", 512),
+        ("app.log", 4096),
+        ("app.log", 65_536),
+        ("app.log.1", 512),
+        ("app.log.1", 16_384),
+    ] {
+        let directory = LogDirectory::new();
+        directory.write("app.log.1", generate_lines(0..5000));
+        directory.write("app.log", generate_lines(5000..10_000));
+        let catalog = directory.open_catalog();
+        assert_eq!(list_ids(&catalog).len(), 2);
+        let random = (0..length).map(|index: u32| (index.wrapping_mul(2_654_435_761) >> 24) as u8);
+        let file = std::fs::File::options()
+            .write(true)
+            .open(directory.get_path(name));
+        std::io::Write::write_all(&mut file.unwrap(), &Vec::from_iter(random)).unwrap();
+        // A write within the same tick of the clock leaves the stamp unchanged.
+        let file = std::fs::File::open(directory.get_path(name)).unwrap();
+        let modified = file.metadata().unwrap().modified().unwrap();
+        (file.set_modified(modified + std::time::Duration::from_millis(1))).unwrap();
+        assert_eq!(list_ids(&catalog).len(), 2, "{length} bytes of {name}");
+    }
+}

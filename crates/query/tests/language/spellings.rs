@@ -411,6 +411,32 @@ fn grouped_digits_are_a_number_unless_they_may_be_a_list() {
     );
 }
 
+/// Bug 2506. A value with two readings passes only if both do.
+#[test]
+fn seconds_may_have_three_decimals_and_points_may_group_thousands() {
+    check_line(
+        "level=info duration_s=1,250 wait_seconds=2,500 took_s=0,250 latency_s=1,250.5 elapsed_ms=1.250,00 \
+         total=-12.345.678,9 rows=12,250 size=1.250,5",
+        &[
+            "duration_s>1",
+            "duration_s<2000",
+            "wait_seconds>2s",
+            "took_s<1",
+            "latency_s>1250",
+            "elapsed_ms>1249",
+            "total<-12345678",
+            "rows>12000",
+        ],
+        &[
+            "duration_s>10",
+            "duration_s<10",
+            "wait_seconds>1m",
+            "elapsed_ms>1251",
+            "size>1000",
+        ],
+    );
+}
+
 /// Bug 1771.
 #[test]
 fn comma_that_groups_no_thousands_is_a_decimal_one() {

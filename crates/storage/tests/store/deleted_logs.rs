@@ -375,6 +375,37 @@ fn end_that_bytes_without_timestamps_replace_is_a_hole_and_a_longer_edit_is_none
     }
 }
 
+/// Bug 2503.
+#[test]
+fn edit_of_a_log_that_ends_without_a_timestamp_is_no_hole() {
+    for (replacement, restarts) in [("hidden", false), ("hidden", true), ("redacted", true)] {
+        let host = Host::new();
+        let text = String::from_iter((0..3000).map(format_line)) + "panic: nil map\nKilled\n";
+        let write_log = |text: &str, second| {
+            let path = host.get_path("edited");
+            fs::write(&path, text).unwrap();
+            let time = UNIX_EPOCH + Duration::from_micros(get_time(second) as u64);
+            File::open(&path).unwrap().set_modified(time).unwrap();
+            fs::rename(path, host.get_path("logs/a.log")).unwrap();
+        };
+        host.append_lines("a.log.1", -10..0);
+        write_log(&text, 3600);
+        let mut store = host.open_store(&["a.log"], host.create_index_config());
+        wait_until_indexed(&store);
+        list_contents(&store);
+        if restarts {
+            store.save_state();
+            drop(store);
+            write_log(&text.replace("served", replacement), 4000);
+            store = host.open_store(&["a.log"], None);
+        } else {
+            write_log(&text.replace("served", replacement), 4000);
+        }
+        let contents = list_contents(&store);
+        assert!(!has_hole(&contents, 3300), "{replacement} {contents:?}");
+    }
+}
+
 /// Bug 2088.
 #[test]
 fn log_that_is_written_again_in_place_is_a_hole_only_until_it_has_its_end() {

@@ -261,21 +261,66 @@ fn undated_line_on_disk_at_the_start_is_returned_or_is_a_gap() {
     }
 }
 
+/// Whether the event `early` is returned or has a gap, with `--until` at `start` and, on a late node, without an end.
+fn check_early_event(store: &dyn LogStore, start: Micros) -> [bool; 2] {
+    [true, false].map(|has_until| {
+        let (snapshot, mut window) = (store.open_snapshot(Arc::default()), Window::ALL);
+        if has_until {
+            window.until = start;
+            snapshot.check_window_end(start);
+        } else {
+            snapshot.exclude_late_lines(&LateLines {
+                window: Window::at(start + SECOND / 2).widen(0, HOUR),
+                listed_lengths: snapshot.list_earlier_lengths(get_current_time() - start),
+            });
+        }
+        find_lines(&*snapshot, "early", window, 0).0 == 1 || has_ambiguous_gap(&*snapshot)
+    })
+}
+
+fn format_first_line(is_dated: bool, time: Micros) -> String {
+    match is_dated {
+        true => format!("{{\"time\":\"{}\"}}\n", format_utc(time - HOUR)),
+        false => "first\n".into(),
+    }
+}
+
+/// Bug 2451.
 #[test]
-#[should_panic(expected = "the event is omitted")]
-fn known_issue_2451_undated_event_that_gains_a_line_after_the_start_is_returned() {
+fn undated_event_that_gains_a_line_after_the_start_is_returned_or_is_a_gap() {
+    for is_dated in [false, true] {
+        let logs = tempfile::tempdir().unwrap();
+        let list_writes = |_| vec![("early\n".into(), -1), ("  detail\n".into(), 4)];
+        let first_text = |time| format_first_line(is_dated, time);
+        let (store, start) = write_around_start(logs.path(), first_text, list_writes);
+        assert_eq!(check_early_event(&*store, start), [true; 2], "{is_dated}");
+    }
+}
+
+/// Bug 2451, on a node that is not late.
+#[test]
+fn undated_event_that_gains_a_line_just_before_the_listing_is_returned_or_is_a_gap() {
     let logs = tempfile::tempdir().unwrap();
-    let list_writes = |_| vec![("early\n".into(), -1), ("  detail\n".into(), 4)];
-    let (store, until) = write_around_start(logs.path(), |_| "first\n".into(), list_writes);
-    let snapshot = store.open_snapshot(Arc::default());
-    snapshot.check_window_end(until);
-    let window = Window {
-        until,
-        ..Window::ALL
-    };
-    let count = find_lines(&*snapshot, "early", window, 0).0;
-    assert!(
-        count == 1 || has_ambiguous_gap(&*snapshot),
-        "the event is omitted"
-    );
+    let path = logs.path().join("app.log");
+    append_text(&path, "first\n", get_current_time() - MINUTE);
+    let store = open_scanning(logs.path());
+    store.open_snapshot(Arc::default());
+    let start = get_current_time();
+    append_text(&path, "early\n  detail\n", start);
+    assert_eq!(check_early_event(&*store, start), [true; 2]);
+}
+
+/// Bug 2507.
+#[test]
+fn last_undated_line_of_a_later_copy_is_returned_or_is_a_gap() {
+    for is_dated in [false, true] {
+        let logs = tempfile::tempdir().unwrap();
+        let first_text = |time| format_first_line(is_dated, time) + &"step done\n".repeat(200);
+        let list_writes = |_| vec![("early\n".into(), -1)];
+        let (store, start) = write_around_start(logs.path(), first_text, list_writes);
+        let path = logs.path().join("app.log");
+        fs::copy(&path, logs.path().join("app.log.1")).unwrap();
+        fs::write(&path, "").unwrap();
+        assert_eq!(check_early_event(&*store, start), [true; 2], "{is_dated}");
+    }
 }
