@@ -6,5 +6,5 @@
 - **Fix.** The checks of a late node and of the end of a window no longer guess: they ask the events. A span keeps its modification time and a separate backdate, which applies to all events of its listing but the last. Dated logs get it too, unless they were idle for 10 s. The stored layout is unchanged: a backdated span is stored twice.
 - **What failed.** Backdating dated logs by the listing's time gave two readers of one file different times, which `a_growing_file_gives_one_answer` showed. They now use the change time. I rejected backdating only busy undated logs: by estimate, some node of 2,000 would have a gap in most queries.
 - **Cost.** A late node reads the unlisted events of each grown file up to the first late one. The write history of a live file takes up to twice the space in the state file. The earlier events of one write can still be 500 ms early, which is within the second that a write time stands for.
-- **Left.** A last event that gains a line between the query's start and its arrival has that line's time (2451).
+- **Later.** The last event's time is not always exact: see [2451 and 2507](bug-2451-last-event-without-exact-time.md).
 - **Tests.** `undated_line_on_disk_at_the_start_is_returned_or_is_a_gap`, `lines_from_before_a_listing_are_dated_before_it`, and the scripts.

@@ -3,5 +3,7 @@
 - **Found by** repeated runs of the reproductions on a loaded machine: the script of 2343 failed in 1 of 10.
 - **Symptom.** All 12,000 messages are found, but the result is `partial`, with an `unreadable` gap.
 - **Cause.** A burst is judged by the unit's limit at the time of its decoding. systemd removes that limit when the unit stops, so the default applies.
+- **A regression.** The build of 6546b53d passes the script with `--unseen`, and that of 4676bf49 fails it. The gap came with the fix of 1402.
+  So 2343 is fixed only for a job whose messages the agent has read while it ran. Its script, which now searches first, also passes on 6546b53d, so no run shows that it detects 2343.
 - **Open.** The journal does not record the limit. The agent would have to watch /run/systemd/units.
 - **Test.** `sources/finished_job_with_raised_limit_has_gap.py --unseen`, which is expected to fail.

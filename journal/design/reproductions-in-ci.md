@@ -26,8 +26,8 @@ so load alone finds little. Ten runs of each of the 88 newest strict scripts fou
 | --- | --- | --- |
 | 2207, 2312 | `EBUSY` during a save | The remount is repeated until it succeeds |
 | 2206, in 9 of 42 runs | A ping of the displaced machine flags results for a minute, which the script took for a fix | It waits until the flag has expired. The result is then wrong in 24 of 24 |
-| 2343, in 1 of 10 | The unit's limit was removed before the agent had read its burst | It searches first. The other order is the open bug 2471 |
-| 2041, at a load of 1,000 | Two queries held the memory for longer than the third may wait | That counts as a failed set-up. An earlier truncation still fails |
+| 2343, in 1 of 10 | The unit's limit was removed before the agent had read its burst | It searches first, which narrows it. The other order is the open regression 2471 |
+| 2041, at a load of 1,000 | Two queries held the memory for longer than the third may wait | That counts as a failed set-up if a `complete` query took as long. Any other truncation fails |
 | 2142, 2143, 2153, by reading | Events left an alert's window of 5 or 6 s before a late evaluation | They are written again |
 | 2348 and session-end.test.js, by reading | Sleeps in place of a follower's output, and a session of 5 s in which a page had to load | It waits for the lines, and the session has 30 s |
 

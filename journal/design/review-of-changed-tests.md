@@ -123,3 +123,21 @@ Another model, which had written none of these changes, read them at 4676bf49.
 | investigation.test.js | Stricter. It asserted 60 traces for a group of 40, which was bug 1440, and now asserts 40 in both places |
 | The undo of 418 | Its test is expected to fail again, and the bug is open. The removed unit test had only the removed code as its subject |
 | session-end.test.js | Was too loose: both cases accepted both a saved file and a failure. Each now has its own text |
+
+## Third review
+
+Another model, which had written none of these changes, read those after 4676bf49. It ran some scripts once on the build of 6546b53d and once on one with the fixes.
+
+| Change | Verdict |
+| --- | --- |
+| 2041 | **Was weaker.** A waiter that was never woken, and any other truncation after 15 s, skipped. It now skips only if the reason names link memory, and a `complete` query also took over 15 s |
+| 2343 | **Narrower.** The added search makes the agent read the burst first. It passes on 6546b53d too, so it is unproven that it detects 2343. The other order, 2471, passes there and fails now: a regression |
+| 2207 and 2311, the waits | Stricter, but a node that stayed missing still passed. That now fails, and the first user must get the node's line |
+| 2207 and 2312, `remount_directory` | As strict: a remount that never succeeds fails the set-up |
+| 1943, the control | Acceptable. Only `inexact` is newly allowed, which calls.md requires. Run |
+| 2005, 2142, 2143, 2153 | As strict. Run: each shows its bug on the earlier build. The retry of 2142 has no limit of its own |
+| 2144, 2145, 2156 | As strict about their bugs. Only a wait of the set-up grew to 60 s, in 2145 for a connection in place of a 200 |
+| 2348 | As strict: it waits for printed lines |
+| 2206, session-end.test.js, loki-labels.test.js, .ci/run | Stricter. The known issue 2222 now expects 1 event, which is the right answer |
+| `get_input_bytes`, `--regrown`, `--nodes`, `--levels` | No effect on the existing scripts |
+| write_history.rs | As strict, except for the intended exact time of a listing's last event (2341). No case had a modification time that is not a write (2507) |

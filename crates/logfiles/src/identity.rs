@@ -62,6 +62,9 @@ pub(crate) struct Identity {
     /// A file that seemed to have the same events could not be read. The next listing compares them again.
     #[serde(skip)]
     pub is_unverified: bool,
+    /// The content has moved to another file since [`Self::record_growth`] last ran, as with `copytruncate`.
+    #[serde(skip)]
+    pub is_copied: bool,
 }
 
 /// What the table has decided, beyond the identities.
@@ -143,6 +146,9 @@ impl Identity {
         let previous_time = history.get_write_time(u64::MAX);
         history.record_clock_step(file.get_used_size(), modified, file.stamp.changed / 1000);
         let is_new_span = history.add_listing(file.get_used_size(), modified, max_span_count);
+        if std::mem::take(&mut self.is_copied) && is_new_span {
+            history.mark_last_span_as_copied();
+        }
         // In a dated log, undated lines after a pause are mostly the output of a crash, which is one write.
         if is_new_span && !(is_dated && history.has_resumed_after_pause()) {
             let now = std::time::UNIX_EPOCH

@@ -4,13 +4,15 @@ use crate::comparison::have_same_base_name;
 use crate::decode::{Compression, MAGIC_LENGTH};
 use crate::discovery::Member;
 use crate::error::ReadError;
+use crate::file::LogFile;
 use crate::fingerprint::Fingerprint;
 use crate::identity::find_identity;
-use crate::names::{has_compression_extension, strip_log_extension};
+use crate::names::{NameRank, has_compression_extension, strip_log_extension};
 use crate::reconcile::StreamState;
 use regex::bytes::Regex;
 use std::ffi::OsStr;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 const TAR_MAGIC_OFFSET: usize = 257;
 /// This many bytes of compressed data nearly always have a control character.
@@ -89,22 +91,44 @@ pub(crate) fn is_shredded(
             known.map(|known| known.stamp.size..=known.stamp.size.next_multiple_of(BLOCK_BYTES));
         sizes.is_some_and(|sizes| sizes.contains(&fingerprint.stamp.size))
             && find_identity(&previous.identities, fingerprint).is_none()
+            && !has_text_after_head(member, fingerprint)
     };
     let is_archive = |other: &Member| {
         has_compression_extension(other.get_name())
             && have_same_base_name(&other.real_path, &member.real_path)
     };
-    let head = &*fingerprint.head;
+    fingerprint.compression.is_none()
+        && is_shred_output(&fingerprint.head)
+        && (members.iter().any(is_archive) || previous.is_some_and(is_overwritten))
+}
+
+fn is_shred_output(bytes: &[u8]) -> bool {
     // One in 13 random bytes is such a control character.
-    let control_bytes = head
+    let control_bytes = bytes
         .iter()
         .filter(|byte| matches!(byte, 1..=6 | 14..=26 | 28));
-    let is_random = str::from_utf8(head).is_err() && control_bytes.count() * 32 > head.len();
+    let is_random = str::from_utf8(bytes).is_err() && control_bytes.count() * 32 > bytes.len();
     // With over three passes, some repeat three bytes.
-    let is_pattern = head.len() > 6 && head.starts_with(&head[3..]) && !head.contains(&b'\n');
-    fingerprint.compression.is_none()
-        && (is_random || is_pattern)
-        && (members.iter().any(is_archive) || previous.is_some_and(is_overwritten))
+    let is_pattern = bytes.len() > 6 && bytes.starts_with(&bytes[3..]) && !bytes.contains(&b'\n');
+    is_random || is_pattern
+}
+
+/// Whether `member` still has text where `shred` would have overwritten it: at its end or, in a rotation whose first pass may
+/// be in progress, within the first write.
+fn has_text_after_head(member: &Member, fingerprint: &Fingerprint) -> bool {
+    /// `shred` writes 60 or 64 KiB at once.
+    const MIN_WRITE_BYTES: u64 = 32 << 10;
+    const MAX_WRITE_INTERVAL: Duration = Duration::from_secs(10);
+    let stamp = &fingerprint.stamp;
+    let end = match member.rank != NameRank::Live && stamp.get_age() < MAX_WRITE_INTERVAL {
+        true => stamp.size.min(MIN_WRITE_BYTES),
+        false => stamp.size,
+    };
+    let mut sample = vec![0; fingerprint.head.len()];
+    let offset = end.saturating_sub(sample.len() as u64);
+    let length =
+        LogFile::open(&member.real_path).and_then(|file| file.read_at(offset, &mut sample));
+    length.is_ok_and(|length| length == sample.len()) && !is_shred_output(&sample)
 }
 
 /// Whether `name` is that of a file that a web server keeps compressed with Brotli.

@@ -129,6 +129,16 @@ impl EventParser {
         }
     }
 
+    /// Whether the lines `rest` continue the event `text` when they directly follow it.
+    pub fn is_continuation(&mut self, text: &[u8], rest: &[u8]) -> bool {
+        let (time, mut event_count) = (get_current_time(), 0);
+        if let Some(reader) = &mut self.reader {
+            reader.set_state(ReadState::default(), time);
+        }
+        self.read_events(&[text, b"\n", rest].concat(), time, |_| event_count += 1);
+        event_count == 1
+    }
+
     /// The name and the unescaped value of each field of `text` that a [`Line`] does not have by itself.
     pub fn list_fields(&mut self, text: &[u8]) -> Vec<(String, String)> {
         let mut fields = Vec::new();

@@ -44,6 +44,10 @@ pub enum CommaMeaning {
     /// The field has one quantity.
     Thousands,
     Unknown,
+    /// The field is in seconds, which often have three decimals. Without `is_quantity`, it may also be a list.
+    Seconds {
+        is_quantity: bool,
+    },
 }
 
 impl CommaMeaning {
@@ -80,14 +84,26 @@ impl CommaMeaning {
         let singular = last.strip_suffix('s').unwrap_or(last);
         let has_suffix = |suffix: &&str| last.ends_with(suffix) || singular.ends_with(suffix);
         let is_quantity = |word: &String| QUANTITY_WORDS.contains(&word.as_str());
-        let unit_count = usize::from(crate::duration::get_field_unit(name).is_some());
+        let unit = crate::duration::get_field_unit(name);
+        let quantity_word = words.iter().nth_back(usize::from(unit.is_some()));
+        let is_quantity = quantity_word.is_some_and(is_quantity);
         if CODE_SUFFIXES.iter().any(has_suffix) && !OTHER_WORDS.contains(&singular) {
             CommaMeaning::List
-        } else if words.iter().nth_back(unit_count).is_some_and(is_quantity) {
+        } else if unit == Some(1e9) {
+            CommaMeaning::Seconds { is_quantity }
+        } else if is_quantity {
             CommaMeaning::Thousands
         } else {
             CommaMeaning::Unknown
         }
+    }
+
+    /// Whether a value of the field may be a list.
+    pub(crate) fn allows_list(self) -> bool {
+        !matches!(
+            self,
+            CommaMeaning::Thousands | CommaMeaning::Seconds { is_quantity: true }
+        )
     }
 
     /// `text` without its commas, if it is a number or a duration with groups of thousands, with a point for its
@@ -108,28 +124,40 @@ impl CommaMeaning {
             && !is_grouped
             && let Some(decimal) = replace_decimal_comma(text)
         {
-            return (self == CommaMeaning::Thousands).then(|| decimal.into());
+            return (!self.allows_list()).then(|| decimal.into());
         }
         if self == CommaMeaning::List || !is_grouped {
             return Some(text.into());
         }
         // Only groups from 100 to 999, as in `100,200,400`, may as well be a list.
-        let may_be_list = self == CommaMeaning::Unknown
+        let may_be_list = self.allows_list()
             && integer[3] == b','
             && groups.clone().all(|group| group[0] != b'0');
         // Durations often have three decimals.
-        let may_be_fraction = groups.count() == 1 && !matches!(rest, [] | [b'.', ..]);
+        let may_be_fraction = groups.count() == 1
+            && match rest {
+                [] => matches!(self, CommaMeaning::Seconds { .. }),
+                rest => rest[0] != b'.',
+            };
         let plain = text.iter().copied().filter(|&byte| byte != b',');
         (!may_be_list && !may_be_fraction).then(|| plain.collect())
     }
 }
 
-/// `text` with a point, if it is two runs of digits with an optional sign and one comma between them.
-fn replace_decimal_comma(text: &[u8]) -> Option<Vec<u8>> {
+/// `text` with a point, if it is two runs of digits with an optional sign and one comma between them. Points may group the
+/// thousands of the first.
+pub(crate) fn replace_decimal_comma(text: &[u8]) -> Option<Vec<u8>> {
     let (integer, fraction) = text.split_at(memchr::memchr(b',', text)?);
     let is_digits = |part: &[u8]| !part.is_empty() && part.iter().all(u8::is_ascii_digit);
-    (is_digits(integer.strip_prefix(b"-").unwrap_or(integer)) && is_digits(&fraction[1..]))
-        .then(|| [integer, b".", &fraction[1..]].concat())
+    let digits = integer.strip_prefix(b"-").unwrap_or(integer);
+    let mut groups = digits.split(|&byte| byte == b'.');
+    let is_grouped = (groups.next())
+        .is_some_and(|first| is_digits(first) && first.len() <= 3 && first[0] != b'0')
+        && groups.all(|group| group.len() == 3 && is_digits(group));
+    ((is_digits(digits) || is_grouped) && is_digits(&fraction[1..])).then(|| {
+        let integer = integer.iter().filter(|&&byte| byte != b'.');
+        integer.chain(b".").chain(&fraction[1..]).copied().collect()
+    })
 }
 
 /// The notice that `subject` has skipped a value for which [`CommaMeaning::remove_grouping`] is `None`.

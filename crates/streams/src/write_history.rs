@@ -159,6 +159,19 @@ impl WriteHistory {
         }
     }
 
+    /// Records that the last span was added by a listing of a copy, whose modification time is exact for no event.
+    pub fn mark_last_span_as_copied(&mut self) {
+        if let [_, .., span] = &mut self.spans[..] {
+            // No event then ends the listing.
+            span.listed_length += 1;
+        }
+    }
+
+    /// Whether events without a timestamp can have exactly `time` as their write time.
+    pub fn is_write_time(&self, time: Micros) -> bool {
+        (self.spans.iter()).any(|span| time == span.time || time == span.get_backdated_time())
+    }
+
     /// Whether the last span follows a time without writes that exceeds [`MAX_INHERITED_AGE`].
     pub fn has_resumed_after_pause(&self) -> bool {
         self.find_span(u64::MAX).get_idle_time() > MAX_INHERITED_AGE
@@ -201,7 +214,12 @@ impl WriteHistory {
         self.find_span(offset).time
     }
 
-    /// The write time of `bytes`, one event.
+    /// The file's length in the listing that [`Self::get_write_time`] refers to.
+    pub fn get_listed_length(&self, offset: u64) -> u64 {
+        self.find_span(offset).listed_length
+    }
+
+    /// The write time of `bytes`, the first line of an event.
     pub fn get_event_time(&self, bytes: Range<u64>) -> Micros {
         let span = self.find_span(bytes.start);
         match bytes.end < span.listed_length {

@@ -78,14 +78,15 @@ pub const AMBIGUOUS_ABBREVIATIONS: [(&str, i32); 27] = [
 ];
 
 /// The English names that Java and Windows spell out, without their last word, `Time`. Each has its offset in minutes.
+/// `Arabian Standard` is left out: it is +03:00 in Java, and +04:00 on Windows.
 #[rustfmt::skip]
-pub const LONG_ZONE_NAMES: [(&str, i32); 55] = [
+pub const LONG_ZONE_NAMES: [(&str, i32); 54] = [
     ("Coordinated Universal", 0), ("Greenwich Mean", 0), ("British Summer", 60), ("Irish Standard", 60),
     ("Western European Standard", 0), ("Western European", 0), ("Western European Summer", 60),
     ("Central European Standard", 60), ("Central European", 60), ("Central European Summer", 120),
     ("Eastern European Standard", 120), ("Eastern European", 120), ("Eastern European Summer", 180),
     ("Moscow Standard", 180), ("Israel Standard", 120), ("Israel Daylight", 180), ("South Africa Standard", 120),
-    ("West Africa Standard", 60), ("East Africa", 180), ("Arabian Standard", 180), ("Gulf Standard", 240),
+    ("West Africa Standard", 60), ("East Africa", 180), ("Gulf Standard", 240),
     ("Pakistan Standard", 300), ("India Standard", 330), ("Western Indonesia", 420), ("China Standard", 480),
     ("Hong Kong Standard", 480), ("Taipei Standard", 480), ("Singapore Standard", 480), ("Philippine Standard", 480),
     ("Japan Standard", 540), ("Korean Standard", 540), ("Korea Standard", 540),

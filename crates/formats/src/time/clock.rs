@@ -143,6 +143,7 @@ pub enum DateOrder {
 
 pub struct Clock {
     zone: TimeZone,
+    pub(super) has_configured_zone: bool,
     date_order: Option<DateOrder>,
     pub(crate) modified: Micros,
     /// The date in the file's name, in days since the epoch.
@@ -175,6 +176,7 @@ impl Clock {
             },
             pass: Default::default(),
             zone: format.get_zone(),
+            has_configured_zone: format.has_configured_zone(),
             date_order: format.date_order,
             modified,
             file_date: format.file_date.and_then(|date| {
@@ -287,7 +289,10 @@ impl Clock {
         };
         let local = Micros::from(days) * MICROS_PER_DAY + timestamp.time_of_day;
         Some(match timestamp.zone {
-            Zone::Offset(seconds) => local - Micros::from(seconds) * MICROS_PER_SECOND,
+            Zone::Offset(seconds) | Zone::Inferred(seconds) => {
+                local - Micros::from(seconds) * MICROS_PER_SECOND
+            }
+            Zone::Standard(seconds) => self.apply_standard_offset(local, seconds),
             Zone::Abbreviation(index) => self.apply_abbreviation(local, usize::from(index)),
             Zone::Absent => self.apply_zone(local),
         })
@@ -402,6 +407,23 @@ impl Clock {
             .into_iter()
             .find(is_named)
             .unwrap_or(local - Micros::from(usual_minutes) * MICROS_PER_MINUTE)
+    }
+
+    /// Adds the hour of daylight saving if the source's zone has it at `local`, and `seconds` is its standard offset.
+    #[cold]
+    fn apply_standard_offset(&mut self, local: Micros, seconds: i32) -> Micros {
+        let standard_offset = Micros::from(seconds) * MICROS_PER_SECOND;
+        let summer_offset = standard_offset + 60 * MICROS_PER_MINUTE;
+        let is_summer = self.get_offsets(local) == [summer_offset; 2]
+            && (self.zone.to_offset_info(to_instant(local - summer_offset)))
+                .dst()
+                .is_dst();
+        local
+            - if is_summer {
+                summer_offset
+            } else {
+                standard_offset
+            }
     }
 
     fn get_offsets(&mut self, local: Micros) -> [Micros; 2] {

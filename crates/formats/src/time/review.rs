@@ -125,14 +125,15 @@ struct OtherTime {
     name_hash: u64,
     /// Loggers use the name for their own time. Other names, such as `created`, are more often a payload's.
     has_logger_name: bool,
-    /// It is the record's first field, where a shipper puts the time at which it has read the record.
-    is_first: bool,
+    /// It may be the time at which a shipper has read the record: the first field, whose name states no subject, as
+    /// `start_time` and `created` do.
+    may_be_read_time: bool,
 }
 
 impl OtherTime {
     /// The finer of this timestamp and `own`, with a zone, if only this one states its zone and both are one instant.
-    /// `is_usual` tells that the file's records have such pairs, so that this one is no coincidence.
-    fn supply_zone(&self, own: Timestamp, is_usual: bool) -> Option<Timestamp> {
+    /// With `accepts_read_time`, a shipper's time also supplies it.
+    fn supply_zone(&self, own: Timestamp, accepts_read_time: bool) -> Option<Timestamp> {
         let other = self.timestamp;
         let (Zone::Absent, Zone::Offset(other_offset), Date::Days(_), Date::Days(_)) =
             (own.zone, other.zone, own.date, other.date)
@@ -147,16 +148,15 @@ impl OtherTime {
             Resolution::Second => false,
             resolution => distance <= resolution.as_micros(),
         };
-        let is_read_time = is_usual
-            && self.is_first
+        let is_read_time = accepts_read_time
+            && self.may_be_read_time
             && other.resolution < Resolution::Second
             && distance <= MAX_FIELD_DISTANCE;
         let seconds = i32::try_from(offset / MICROS_PER_SECOND).ok()?;
-        let zoned = match own.resolution < other.resolution || !is_same_instant {
-            true => Timestamp {
-                zone: Zone::Offset(seconds),
-                ..own
-            },
+        let replace_zone = |zone| Timestamp { zone, ..own };
+        let zoned = match own.resolution < other.resolution {
+            _ if !is_same_instant => replace_zone(Zone::Inferred(seconds)),
+            true => replace_zone(Zone::Offset(seconds)),
             false => other,
         };
         (is_civil_offset(seconds) && (is_same_instant || is_read_time)).then_some(zoned)
@@ -183,7 +183,7 @@ fn list_other_times(fields: &[Field<'_>], names: &mut NameTable, is_text: bool) 
             timestamp: Timestamp::parse_value(is_time.then_some(field.value)?)?,
             name_hash: hash_time_name(field, fields),
             has_logger_name: meaning.priority >= priority::ALTERNATIVE,
-            is_first: index == 0,
+            may_be_read_time: index == 0 && field.name == b"date",
         })
     };
     Vec::from_iter(fields.iter().enumerate().filter_map(parse_field))
@@ -232,9 +232,11 @@ pub fn review_time(
             let name_hash = hash_time_name(&fields[index], fields);
             let is_usually_alone = !clock.evidence.are_duplicates_usual
                 && clock.evidence.logger_names.contains(&name_hash);
-            let is_usual = clock.evidence.are_duplicates_usual;
+            // A pair that most records have is no coincidence, but may be a payload's constant period.
+            let accepts_read_time =
+                clock.evidence.are_duplicates_usual && !clock.has_configured_zone;
             if let Some(zoned) =
-                (others.iter()).find_map(|other| other.supply_zone(timestamp, is_usual))
+                (others.iter()).find_map(|other| other.supply_zone(timestamp, accepts_read_time))
             {
                 if is_usually_alone {
                     // It may also be a payload's time that is whole hours away.

@@ -265,20 +265,20 @@ fn look_up_zone(
 /// Like [`parse_zone`], for one of [`LONG_ZONE_NAMES`] at `start`.
 #[cold]
 fn parse_long_zone_name(text: &[u8], start: usize) -> Option<(Zone, usize, Certainty)> {
-    let (rest, minutes) = LONG_ZONE_NAMES.iter().find_map(|(name, minutes)| {
+    let (rest, name, minutes) = LONG_ZONE_NAMES.iter().find_map(|(name, minutes)| {
         let rest = text[start..].strip_prefix(name.as_bytes())?;
-        Some((rest.strip_prefix(b" Time")?, minutes))
+        Some((rest.strip_prefix(b" Time")?, name, minutes))
     })?;
     let certainty = match rest {
         [b'>' | b']' | b')', ..] => Certainty::Certain,
         [byte, ..] if byte.is_ascii_alphanumeric() => return None,
         _ => Certainty::Doubtful,
     };
-    Some((
-        Zone::Offset(minutes * 60),
-        text.len() - rest.len(),
-        certainty,
-    ))
+    let zone = match name.rsplit(' ').next() {
+        Some("Universal" | "Mean" | "Daylight" | "Summer") => Zone::Offset(minutes * 60),
+        _ => Zone::Standard(minutes * 60),
+    };
+    Some((zone, text.len() - rest.len(), certainty))
 }
 
 fn parse_offset_or_abbreviation(text: &[u8], start: usize) -> Option<(Zone, usize, Certainty)> {

@@ -31,6 +31,10 @@ pub enum Zone {
     Offset(i32),
     /// An index into [`crate::tables::times::ABBREVIATIONS`].
     Abbreviation(u8),
+    /// The offset of a long name without `Daylight` or `Summer`, which some writers use in any season.
+    Standard(i32),
+    /// The offset that a shipper's time of reading implies.
+    Inferred(i32),
     Absent,
 }
 
@@ -44,7 +48,7 @@ impl Zone {
                 // This runs for each line, and most have `UTC`, the first one.
                 index > 0 && SHARED_ABBREVIATIONS.contains(&ABBREVIATIONS[usize::from(index)].0)
             }
-            Zone::Absent => true,
+            Zone::Standard(_) | Zone::Inferred(_) | Zone::Absent => true,
         }
     }
 }

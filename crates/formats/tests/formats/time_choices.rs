@@ -454,23 +454,79 @@ fn time_of_a_payload_supplies_no_zone() {
 #[test]
 fn long_name_of_a_standard_time_follows_the_daylight_saving_of_the_source() {
     for (local_time, zone, expected) in [
-        ("07-15 12:00:00 Central European Time", "Europe/Berlin", "07-15T10"),
-        ("01-15 12:00:00 Central European Time", "Europe/Berlin", "01-15T11"),
-        ("07-15 12:00:00 Central European Time", "Africa/Algiers", "07-15T11"),
-        ("07-15 12:00:00 Central European Summer Time", "Europe/Helsinki", "07-15T10"),
-        ("07-15 12:00:00 Pacific Standard Time", "America/Los_Angeles", "07-15T19"),
-        ("07-15 12:00:00 Mountain Standard Time", "America/Phoenix", "07-15T19"),
-        ("07-15 12:00:00 Central Daylight Time", "America/New_York", "07-15T17"),
-        ("07-15 12:00:00 Greenwich Mean Time", "Europe/London", "07-15T12"),
-        ("07-15 12:00:00 China Standard Time", "Europe/Berlin", "07-15T04"),
-        ("07-15 12:00:00 Arabian Standard Time", "Asia/Dubai", "07-15T08"),
-        ("07-15 12:00:00 Arabian Standard Time", "Asia/Riyadh", "07-15T09"),
-        ("03-08 01:00:00 Pacific Standard Time", "America/Los_Angeles", "03-08T09"),
-        ("10-25 02:00:00 Central European Standard Time", "Europe/Berlin", "10-25T01"),
+        (
+            "07-15 12:00:00 Central European Time",
+            "Europe/Berlin",
+            "07-15T10",
+        ),
+        (
+            "01-15 12:00:00 Central European Time",
+            "Europe/Berlin",
+            "01-15T11",
+        ),
+        (
+            "07-15 12:00:00 Central European Time",
+            "Africa/Algiers",
+            "07-15T11",
+        ),
+        (
+            "07-15 12:00:00 Central European Summer Time",
+            "Europe/Helsinki",
+            "07-15T10",
+        ),
+        (
+            "07-15 12:00:00 Pacific Standard Time",
+            "America/Los_Angeles",
+            "07-15T19",
+        ),
+        (
+            "07-15 12:00:00 Mountain Standard Time",
+            "America/Phoenix",
+            "07-15T19",
+        ),
+        (
+            "07-15 12:00:00 Central Daylight Time",
+            "America/New_York",
+            "07-15T17",
+        ),
+        (
+            "07-15 12:00:00 Greenwich Mean Time",
+            "Europe/London",
+            "07-15T12",
+        ),
+        (
+            "07-15 12:00:00 China Standard Time",
+            "Europe/Berlin",
+            "07-15T04",
+        ),
+        (
+            "07-15 12:00:00 Arabian Standard Time",
+            "Asia/Dubai",
+            "07-15T08",
+        ),
+        (
+            "07-15 12:00:00 Arabian Standard Time",
+            "Asia/Riyadh",
+            "07-15T09",
+        ),
+        (
+            "03-08 01:00:00 Pacific Standard Time",
+            "America/Los_Angeles",
+            "03-08T09",
+        ),
+        (
+            "10-25 02:00:00 Central European Standard Time",
+            "Europe/Berlin",
+            "10-25T01",
+        ),
     ] {
         let line = format!("2026-{local_time} ERROR stuck");
         let times = list_times_with(&make_config(zone), MODIFIED, &[&line]);
-        assert_eq!(times, [format!("2026-{expected}:00:00")], "{line} in {zone}");
+        assert_eq!(
+            times,
+            [format!("2026-{expected}:00:00")],
+            "{line} in {zone}"
+        );
     }
 }
 

@@ -4,13 +4,14 @@ use crate::output::describe_query;
 use anyhow::ensure;
 use insitu_client::SavedScope;
 use insitu_model::coverage::{DeletedContent, Gap, GapReason, NodeStatus};
+use insitu_model::display::EventParser;
 use insitu_model::ndjson::{ResultReader, SavedResult};
 use insitu_model::record::{Line, Record, ResultClocks, Status, Summary, Trace};
 use insitu_model::request::{Operation, Request};
 use insitu_query::Micros;
 use insitu_query::time::{Window, to_timestamp};
 use insitu_storage::SavedNode;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::path::Path;
@@ -97,19 +98,23 @@ fn check_record_count(result: &mut SavedResult) {
     }
 }
 
-/// The lines that have the time of an earlier one, and follow it in its file. A follower prints the late rest of an event
-/// so, and does not count it.
+/// The lines that directly follow an earlier one in its file, have its time, and continue its event. A follower prints the
+/// late rest of an event so, and does not count it.
 fn count_continuing_lines(records: &[Record]) -> u64 {
-    let (mut ends, mut count) = (HashSet::new(), 0);
+    // By the end of each event so far, its first record's text.
+    let (mut first_texts, mut parser, mut count) = (HashMap::new(), EventParser::default(), 0);
     for record in records {
         let Record::Line(line) = record else {
             continue;
         };
         let (key, text) = (&line.key, line.content.get_text());
         let locate = |offset: u64| (&key.node, key.id.generation, key.time, offset);
-        let mut newline_offsets = (1..=2).map(|length| key.id.offset.wrapping_sub(length));
-        count += u64::from(newline_offsets.any(|offset| ends.remove(&locate(offset))));
-        ends.insert(locate(key.id.offset.saturating_add(text.len() as u64)));
+        let first_text = (1..=2)
+            .find_map(|length| first_texts.remove(&locate(key.id.offset.wrapping_sub(length))))
+            .filter(|&first_text| parser.is_continuation(first_text, text));
+        count += u64::from(first_text.is_some());
+        let end = key.id.offset.saturating_add(text.len() as u64);
+        first_texts.insert(locate(end), first_text.unwrap_or(text));
     }
     count
 }
@@ -361,6 +366,32 @@ impl SavedContent {
                 round: None,
                 ..gap
             }));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bugs 2366 and 2505.
+    #[test]
+    fn only_lines_of_the_same_event_are_its_rest() {
+        const ERROR: &str = "2026-10-30T10:00:00Z ERROR payment failed";
+        const SYSLOG: &str = "Oct 30 10:00:00 web1 shop[8]: payment failed";
+        const JSON: &str = r#"{"ts":1793354400,"msg":"payment failed"}"#;
+        let mut parser = EventParser::default();
+        for (text, rest, expected) in [
+            (ERROR, "java.lang.Error: no\n\tat a.B.c(B.java:1)", true),
+            (ERROR, "retrying later", true),
+            ("payment failed", "\tat a.B.c(B.java:1)", true),
+            (ERROR, ERROR, false),
+            (SYSLOG, SYSLOG, false),
+            (JSON, JSON, false),
+            ("payment failed", "payment failed", false),
+        ] {
+            let is_rest = parser.is_continuation(text.as_bytes(), rest.as_bytes());
+            assert_eq!(is_rest, expected, "{rest} after {text}");
         }
     }
 }

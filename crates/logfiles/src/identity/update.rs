@@ -379,6 +379,9 @@ fn store_identities(
             generation: None,
             is_provisional: draft.is_provisional,
             is_unverified: draft.is_unverified,
+            is_copied: (draft.predecessor.as_deref()).is_some_and(|old| {
+                old.fingerprint.stamp.get_file_id() != fingerprint.stamp.get_file_id()
+            }),
         };
         let stream = Arc::make_mut(
             state

@@ -1,7 +1,7 @@
 //! Tests whether a value lies in a range of numbers, durations or IP addresses.
 
 use crate::duration::parse_logged_nanoseconds;
-use crate::number::{CommaMeaning, Number, parse_numbers};
+use crate::number::{CommaMeaning, Number, parse_numbers, replace_decimal_comma};
 use ipnet::IpNet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::ops::{Bound, Range, RangeBounds};
@@ -56,7 +56,14 @@ impl Compare {
             Some(number) => self.matches_ungrouped(&number),
             None => self.matches_ungrouped(&Vec::from_iter(elements.clone()).concat()),
         };
+        if matches!(self.comma_meaning, CommaMeaning::Seconds { .. })
+            && let Some(decimal) = replace_decimal_comma(value)
+            && self.matches_ungrouped(&decimal) != passes_as_number
+        {
+            return None;
+        }
         let passes_otherwise = match value.last().is_some_and(u8::is_ascii_digit) {
+            true if !self.comma_meaning.allows_list() => passes_as_number,
             true => elements.any(|element| self.matches_ungrouped(element)),
             false => self.matches_ungrouped(&Vec::from_iter(elements).join(&b'.')),
         };

@@ -5,6 +5,7 @@ use crate::query::node_snapshot::NodeSnapshot;
 use crate::query::select::selection::Selection;
 use crate::snapshot::log_file::{LateRange, LogFile};
 use crate::snapshot::stream::tail::Tail;
+use crate::snapshot::stream::undated::find_first_line;
 use crate::store::read_last_time;
 use insitu_index::events::Locator;
 use insitu_model::late_lines::LateLines;
@@ -57,7 +58,7 @@ impl NodeSnapshot {
             return Some(listed_length);
         }
         let late_time = start_time.saturating_add(self.measure_writer_lead(file).unwrap_or(0));
-        let is_late = |locator: &Locator| get_earliest_time(locator) >= late_time;
+        let is_late = |locator: &Locator| !self.may_start_before(file, locator, late_time);
         LocatorFinder::new(self).find_offset((file_index, listed_length), is_late)
     }
 
@@ -118,7 +119,7 @@ impl NodeSnapshot {
             };
             let is_in_doubt = |locator: &Locator| {
                 matches!(locator.resolution, Resolution::Undated(_))
-                    && get_earliest_time(locator) < late.since
+                    && self.may_start_before(file, locator, late.since)
             };
             let has_match = |&(filter, window): &(_, Window)| {
                 let since = window.until;
@@ -138,8 +139,26 @@ impl NodeSnapshot {
             }
         }
     }
-}
 
-fn get_earliest_time(locator: &Locator) -> Micros {
-    (locator.time).saturating_sub(locator.resolution.get_max_lead())
+    /// Whether the first line of the event at `locator` may have been written before `time`. The bounds of the last event of
+    /// a listing are those of its last line.
+    fn may_start_before(&self, file: &LogFile, locator: &Locator, time: Micros) -> bool {
+        if (locator.time).saturating_sub(locator.resolution.get_max_lead()) < time {
+            return true;
+        }
+        let (generation, offset) = (&file.content.generation, locator.offset);
+        let history = &generation.write_history;
+        let may_precede = |bytes| history.bound_write_time(bytes, generation.modified).0 < time;
+        let read_first_line = || {
+            let length = locator.frames.end.saturating_sub(offset) as usize;
+            let mut reader = file.content.open_reader(&self.work);
+            let text = reader.read_prefix(offset, length).ok()?;
+            Some(find_first_line(offset..locator.frames.end, &text))
+        };
+        matches!(locator.resolution, Resolution::Undated(_))
+            && locator.time == history.get_event_time(offset..offset)
+            && may_precede(offset..offset)
+            && locator.frames.end >= history.get_listed_length(offset)
+            && read_first_line().is_none_or(may_precede)
+    }
 }

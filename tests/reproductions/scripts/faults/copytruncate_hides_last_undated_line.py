@@ -2,7 +2,7 @@
 
 The line is on disk 300 ms before the query starts, and the log starts with a dated record. The copy's modification time
 is taken for the line's exact write time. With --until, the log has no timestamp and the query has `--until now`. The
-control renames the log.
+control renames the log. With --touch (2453), the log only gets a new modification time.
 """
 
 import os
@@ -14,7 +14,7 @@ from fault_cluster import Cluster, describe_summary, format_line, get_micros, re
 
 
 def reproduce(is_control):
-    has_until = "--until" in sys.argv
+    has_until, is_touched = "--until" in sys.argv, "--touch" in sys.argv
     with Cluster(["coordinator", "worker"]) as cluster:
         path = f"{cluster.get_log_directory('worker')}/app.log"
         banner = [] if has_until else [format_line(get_micros() - 600 * 10**6, "job started")]
@@ -31,9 +31,11 @@ def reproduce(is_control):
         time.sleep(2.5)
         if is_control:
             os.rename(path, f"{path}.1")
+        elif is_touched:
+            os.utime(path)
         else:
             shutil.copy(path, f"{path}.1")
-        open(path, "w").close()
+        open(path, "a" if is_touched else "w").close()
         cluster.resume_agent("worker")
         summary = read_records(query)[-1]
         is_correct = summary["count"]["total"] == 1 or summary["status"] != "complete"

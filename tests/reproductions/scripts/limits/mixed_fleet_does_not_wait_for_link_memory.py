@@ -60,7 +60,14 @@ def reproduce(is_control):
     for result in results:
         print(f"observed: {describe_result(result)}")
     failures = [it for it in results if it["status"] != "complete" or it["count"]["total"] != REQUEST_COUNT]
-    if failures and all(it["status"] == "truncated" and it["seconds"] > MAX_WAIT_SECONDS for it in failures):
+    # A waiter that is never woken also ends after MAX_WAIT_SECONDS, but long after the queries that held the memory.
+    holder_seconds = max((it["seconds"] for it in results if it not in failures), default=0)
+
+    def has_waited_for_memory(result):
+        lacks_memory = result["status"] == "truncated" and "more IDs to link than it has memory" in result["reason"]
+        return lacks_memory and min(result["seconds"], holder_seconds) > MAX_WAIT_SECONDS
+
+    if failures and all(map(has_waited_for_memory, failures)):
         raise RuntimeError(f"the other queries held the memory for over {MAX_WAIT_SECONDS} s")
     return bool(failures)
 

@@ -49,6 +49,9 @@ pub struct ListedLog {
     /// Its first time is a timestamp, and not a write time. Stored with `evidence`.
     #[serde(skip)]
     pub is_dated: bool,
+    /// It `is_dated`, but its last time is a write time. Stored with `evidence`.
+    #[serde(skip)]
+    pub has_undated_end: bool,
     #[serde(skip)]
     pub modified: Micros,
     #[serde(skip, default = "Instant::now")]
@@ -110,8 +113,9 @@ pub struct Extent {
     pub first_time: Micros,
     pub length: Option<u64>,
     pub end_mark: Option<ContentMark>,
-    /// The ends of [`ListedLog::window`] and [`ListedLog::content_until`].
+    /// The end of [`ListedLog::window`], or `first_time` if [`ListedLog::has_undated_end`].
     pub known_until: Micros,
+    /// See [`ListedLog::content_until`].
     pub content_until: Micros,
     /// The generation has reached `length` again, with other content.
     pub is_overwritten: bool,
@@ -133,7 +137,10 @@ impl ListedLog {
             first_time: self.window.since,
             length: self.length,
             end_mark: self.end_mark,
-            known_until: self.window.until,
+            known_until: match self.has_undated_end {
+                true => self.window.since,
+                false => self.window.until,
+            },
             content_until: self.content_until,
             is_overwritten: false,
         }
@@ -150,6 +157,7 @@ impl ListedLog {
         let is_shorter = self.length.is_some() && self.length < known.length;
         if is_shorter || known.is_dated && !self.is_dated {
             (self.window, self.is_dated) = (known.window, known.is_dated);
+            self.has_undated_end = known.has_undated_end;
             self.content_until = match self.length > known.length {
                 true => known.content_until.max(self.content_until),
                 false => known.content_until,
@@ -283,6 +291,8 @@ pub fn describe_files(
                 .min(generation.modified.saturating_add(MAX_TIMESTAMP_LEAD)),
                 is_live,
                 is_dated: file.head.first_time.is_some(),
+                has_undated_end: file.head.first_time.is_some()
+                    && (generation.write_history).is_write_time(known.until.saturating_sub(1)),
                 modified: generation.modified,
                 listed_at: now,
                 first_listed_at: now,

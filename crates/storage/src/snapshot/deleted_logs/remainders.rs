@@ -99,8 +99,11 @@ fn find_replaced_end(
     let max_time = tail.ok()?.max_time;
     let has_later_event = max_time > last_kept_time;
     let lacks_known_event = match last_kept_time {
-        Some(time) => time + 1 < extent.known_until && (has_later_event || end == length),
-        None => has_later_event,
+        Some(time) if extent.known_until > extent.first_time => {
+            time + 1 < extent.known_until && (has_later_event || end == length)
+        }
+        // The log's last timestamp is not known, and a missing one looks like the undated end that an edit has kept.
+        _ => has_later_event,
     };
     let mut reader = file.content.open_reader(work);
     let is_zeroed = reader.read_prefix(lost_length.checked_sub(1)?, 1).ok()? == [0];

@@ -7,6 +7,7 @@ use insitu_formats::{Event, EventReader, Micros, ReadState, Resolution, TimeSour
 use insitu_index::events::{LocatedEvent, Locator};
 use insitu_model::store::Work;
 use insitu_streams::continuation::is_inside_event;
+use std::ops::Range;
 use std::sync::Arc;
 
 /// Applies a generation's write history to a parse of it.
@@ -127,7 +128,10 @@ impl EventDater {
         let offset = located.locator.offset;
         let content = &self.content;
         let history = &content.generation.write_history;
-        let get_event_time = || history.get_event_time(offset..located.locator.frames.end);
+        let get_event_time = || {
+            let frames_end = located.locator.frames.end;
+            history.get_event_time(find_first_line(offset..frames_end, located.event.raw))
+        };
         if located.event.time_source == TimeSource::Modified {
             // The event precedes the file's first timestamp, if there is one.
             let first_time = content.first_time.unwrap_or(Micros::MAX);
@@ -146,6 +150,14 @@ impl EventDater {
             offset >= self.undated_tail.get_or_insert_with(read_tail).1
         });
         is_late.then(get_event_time)
+    }
+}
+
+/// The first line of the event in `bytes`, which starts with `text`. Its other lines may be of later writes.
+pub fn find_first_line(bytes: Range<u64>, text: &[u8]) -> Range<u64> {
+    match memchr::memchr(b'\n', text) {
+        Some(index) => bytes.start..bytes.end.min(bytes.start + index as u64 + 1),
+        None => bytes,
     }
 }
 
