@@ -4,5 +4,6 @@
 - **Symptom.** Records with a first field `start_time`, an hour before their `timestamp`, were dated an hour early, as `complete` and despite `timezone`.
 - **Cause.** The fix of 1776 took any first time field for a shipper's. That most records have the pair excludes chance, but not a constant period.
 - **Fix.** Only a field named `date` counts, and only if the source has no `timezone`. The zone then counts as assumed, so the time of writing can contradict it.
-- **Cost.** With a wrong `timezone`, shipped records are off again, as in 0.4.0. Without one, a payload's `date` has only that check against it.
+- **Cost.** With a wrong `timezone`, shipped records are off again, as in 0.4.0.
+- **Left.** Without `timezone`, a payload's earlier `date` still moves the events, and is a gap only once the agent has seen the file grow (2456). Undoing the fix of 1776 would do the same to shipped logs, which are more common.
 - **Tests.** `time_of_a_payload_supplies_no_zone`, and the script. The test of 1776 now has no `timezone`.

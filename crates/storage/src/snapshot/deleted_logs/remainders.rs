@@ -103,7 +103,7 @@ fn find_replaced_end(
             time + 1 < extent.known_until && (has_later_event || end == length)
         }
         // The log's last timestamp is not known, and a missing one looks like the undated end that an edit has kept.
-        _ => has_later_event,
+        _ => has_later_event && last_kept_time.is_none_or(|time| time + 1 < extent.content_until),
     };
     let mut reader = file.content.open_reader(work);
     let is_zeroed = reader.read_prefix(lost_length.checked_sub(1)?, 1).ok()? == [0];
