@@ -180,6 +180,19 @@ class Fleet:
         output = self.agents[machine].stdout
         return bool(select.select([output], [], [], timeout)[0]) and output.readline() == b"ready\n"
 
+    def search_after_start(self, machine, text, user):
+        """The first result of `user` that has `text`, or is `complete` once the first user gets it from `machine`."""
+        assert self.wait_until_ready(machine, 60), self.read_diagnostics(machine)[-2000:]
+        results = []
+
+        def search_with_machine():
+            is_connected = self.search().count_lines(text) > 0
+            results.append(self.search(user=user))
+            return is_connected and results[-1].status == "complete" or results[-1].count_lines(text)
+
+        assert wait_until(search_with_machine, 60), f"{machine} is still missing: {results[-1].describe()}"
+        return results[-1]
+
     def require_ready(self, *machines):
         for machine in machines:
             assert self.wait_until_ready(machine), (

@@ -46,17 +46,8 @@ def reproduce(fleet):
     fleet.stop_agents("web-1")
     remount_directory(directory, "rw")
     fleet.spawn_pool_agent("web-1")
-    assert fleet.wait_until_ready("web-1", 60), fleet.read_diagnostics("web-1")[-2000:]
-
-    def search_with_member():
-        """A coordinator that has not reconnected yet would hide the log. The first user shows that it has."""
-        has_member = fleet.search().count_lines("card number") == 1
-        results.append(fleet.search(user="bob"))
-        return has_member and results[-1].status == "complete" or results[-1].count_lines("card number")
-
-    results = []
-    assert wait_until(search_with_member, 60), f"web-1 is still missing: {results[-1].describe()}"
-    result = results[-1]
+    # A coordinator that has not reconnected yet would hide the log.
+    result = fleet.search_after_start("web-1", "card number", "bob")
     line_count = result.count_lines("card number")
     return line_count == 0, f"bob reads {line_count} lines of the group: {result.describe()}"
 

@@ -121,6 +121,13 @@ pub struct Extent {
     pub is_overwritten: bool,
 }
 
+impl Extent {
+    /// See [`ListedLog::has_undated_end`].
+    pub fn has_undated_end(&self) -> bool {
+        self.known_until == self.first_time
+    }
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct DeletionDetails {
     pub fields: Option<LogFields>,

@@ -99,11 +99,12 @@ fn find_replaced_end(
     let max_time = tail.ok()?.max_time;
     let has_later_event = max_time > last_kept_time;
     let lacks_known_event = match last_kept_time {
-        Some(time) if extent.known_until > extent.first_time => {
-            time + 1 < extent.known_until && (has_later_event || end == length)
-        }
         // The log's last timestamp is not known, and a missing one looks like the undated end that an edit has kept.
-        _ => has_later_event && last_kept_time.is_none_or(|time| time + 1 < extent.content_until),
+        Some(time) if extent.has_undated_end() => {
+            time + 1 < extent.content_until && has_later_event
+        }
+        Some(time) => time + 1 < extent.known_until && (has_later_event || end == length),
+        None => has_later_event,
     };
     let mut reader = file.content.open_reader(work);
     let is_zeroed = reader.read_prefix(lost_length.checked_sub(1)?, 1).ok()? == [0];
@@ -151,6 +152,8 @@ impl DeletedLog {
                 _ if time > extent.content_until => window.since,
                 // The lost events may have the time of the last remaining one.
                 _ if is_same_generation => time,
+                // The last write time was also the last timestamp, which an edit has kept.
+                _ if extent.has_undated_end() && time + 1 == extent.content_until => return None,
                 _ if is_before_known_end => time + 1,
                 // So may the unindexed ones, and any time up to the last write.
                 _ if time < extent.content_until && has_unknown_end => time,
