@@ -307,6 +307,13 @@ impl Format {
         self.context.layout.time_evidence.has_zone_kinds[usize::from(is_zone_assumed)]
     }
 
+    /// Whether a shipper's time may have supplied the zones of the file's first records.
+    pub fn has_inferred_zone(&self) -> bool {
+        self.context.layout.time_evidence.are_duplicates_usual
+            && self.has_sampled_times(true)
+            && !self.has_configured_zone
+    }
+
     /// The name of the zone of timestamps that state none.
     pub fn get_zone_name(&self) -> String {
         describe_zone(&self.zone)

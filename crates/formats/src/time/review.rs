@@ -37,7 +37,7 @@ pub struct TimeEvidence {
     /// Some record has a time without a zone, and the same instant with one.
     has_zoned_duplicates: bool,
     /// At least half of the records do.
-    are_duplicates_usual: bool,
+    pub are_duplicates_usual: bool,
     /// Most timestamps are a record's field, start their line, or follow a level.
     has_leading_times: bool,
     /// Whether some timestamp states its zone, and whether that of some [`Zone::is_assumed`].

@@ -263,11 +263,14 @@ fn compare_times(
             Some(_) => is_utc(offset),
             None => {
                 is_written_last && (is_utc(offset) || was_seen_growing)
-                    || is_direct && grew_since_birth
+                    || is_direct && (grew_since_birth || content.format.has_inferred_zone())
             }
         };
     let reading = match event.has_abbreviation {
         true => "the abbreviation of the time zone has several meanings, and one was chosen".into(),
+        false if content.format.has_inferred_zone() => {
+            "the time zone is taken from the field `date`".into()
+        }
         false => format!(
             "timestamps without a time zone are read as {}",
             content.format.get_zone_name()
