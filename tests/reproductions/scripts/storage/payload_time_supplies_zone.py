@@ -2,7 +2,8 @@
 
 A job reports on the last hour. Its records have `start_time` in epoch seconds, and then the logger's `timestamp` in
 UTC without a zone. The source has `timezone = "UTC"`. In the control, `start_time` is the last field.
-With --date (2456), that field is named `date`, and the source has no `timezone`.
+With --date (2456), that field is named `date`, and the source has no `timezone`. With --copied (2457), the log is
+a copy with a later modification time.
 """
 
 import json
@@ -24,7 +25,7 @@ def check(root, is_control):
         timestamp = time.strftime("%Y-%m-%d %H:%M:%S", time.gmtime(event_time))
         record = {"event": "report failed", "level": "error", "timestamp": timestamp}
         lines.append(json.dumps(record | payload if is_control else payload | record))
-    write_log(path, lines, event_time)
+    write_log(path, lines, event_time + 150 * ("--copied" in sys.argv))
     cluster = Cluster(root, "agent", [path], source=source).start_agent()
     expected = ("complete", EVENT_COUNT, [])
     observed = count_window(cluster, start_time - 60, start_time + 660, "level:error")
