@@ -219,3 +219,8 @@ One machine has neither a core for each coordinator nor the cost of packets, and
 
 What do the changes of this round gain on real machines, against 7a553fae and against the bug fixes alone? The three builds alternate, three times each.
 The local fleets count bytes and CPU time, but their wall times are bound by the cores that they share.
+
+## The questions for the full size
+
+On 1,000 machines, or the most that are available: what are the incident's p99 and its longest phase with the merged changes, and what does a step with millions of linked IDs (S5) take?
+128 machines have a quarter to an eighth of the late hosts in each round, and of the IDs.
