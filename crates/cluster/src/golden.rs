@@ -15,9 +15,10 @@ use insitu_join::{BatchWriter, IdFilter};
 use insitu_model::aggregate::{Aggregate, AggregateSpec, GroupBy};
 use insitu_model::facts::{ErrorSpans, EventFacts};
 use insitu_model::links::TupleOrigin;
-use insitu_model::record::{ContentFields, LineContent};
+use insitu_model::record::{ContentFields, EventId, Line, LineContent, LineKey};
 use insitu_model::store::{Tuple, TupleRun};
 use insitu_protocol::description::Schema;
+use insitu_protocol::timelines::{LineFormat, LineWriter};
 use insitu_protocol::{
     FromClient, Hello, Ping, Pong, Query, ToCallee, ToCaller, ToClient, Value, encode,
 };
@@ -138,11 +139,58 @@ fn packed_formats_match_their_golden_samples() {
             .unwrap(),
         ),
         ("event facts", postcard::to_vec(&facts).unwrap()),
+        ("line columns", encode_line_columns(&FINGERPRINTS)),
         ("line content", encode(&content).into()),
         ("aggregate cells", encode(&aggregate.cells).into()),
     ];
     let lines = samples.map(|(name, bytes)| format!("{name}: {:x}", Bytes::from(bytes)));
     check_golden_file("packed.txt", &lines.into());
+}
+
+/// The text of each line has its own time, a repeated hexadecimal ID and its span's ID.
+fn encode_line_columns(fingerprints: &[u64]) -> Vec<u8> {
+    let mut writer = LineWriter::new(7, LineFormat::Columns);
+    for (index, &fingerprint) in (0..).zip(fingerprints) {
+        let span_id = format!("{fingerprint:016x}");
+        let text = format!(
+            "2027-01-15T08:00:0{index}.250Z trace=4bf92f3577b34da6a3ce929d0e0e4736 span={span_id} started"
+        );
+        let content = ContentFields {
+            span_id: Some(&span_id),
+            service: "app",
+            path: "/var/log/app.log",
+            text: text.as_bytes(),
+            ..ContentFields::default()
+        };
+        let line = Line {
+            key: LineKey {
+                time: 1_800_000_000_250_000 + index as i64 * 1_000_000,
+                node: "node-7".into(),
+                id: EventId {
+                    generation: 9,
+                    offset: index * 100,
+                },
+            },
+            stream: 3,
+            position: 70_000 + index * 100,
+            resolution: Resolution::Microsecond,
+            level: None,
+            content: content.into(),
+            parts: Vec::new(),
+            is_unterminated: false,
+            is_last_in_file: false,
+            steps: 1 << index,
+            is_matched: false,
+            is_context: false,
+            duration: None,
+            placement: Default::default(),
+            ids: None,
+            columns: Default::default(),
+            parse: Default::default(),
+        };
+        writer.add_line(fingerprint, line);
+    }
+    writer.into_frames().remove(0).bytes.into()
 }
 
 fn encode_presence_set(fingerprints: &[u64]) -> Vec<u8> {

@@ -61,6 +61,12 @@ impl Reservation {
         Reservation::new(self.budget.clone(), amount)
     }
 
+    /// Takes over the amount of `other`, which must be of the same budget.
+    pub fn merge(&mut self, mut other: Reservation) {
+        debug_assert_eq!(self.budget.index, other.budget.index);
+        self.amount += std::mem::take(&mut other.amount);
+    }
+
     /// Changes the amount without waiting. Returns false, and changes nothing, if the budget lacks the difference.
     pub fn try_resize(&mut self, amount: u64) -> bool {
         self.resize(amount, false)

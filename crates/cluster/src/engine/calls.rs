@@ -88,6 +88,10 @@ pub(super) struct Calls {
     pub unreached_round_count: u32,
     /// The encoded request of the last round that has linked IDs on owners, and the link set that it has made.
     pub last_link_round: Option<(Bytes, u64)>,
+    /// The nodes that have refused a call of an owner of IDs for lack of memory. If it is `None`, such a node is lost.
+    pub link_refusals: Option<Vec<NodeIndex>>,
+    /// A node has had no memory for the links of all its pairs.
+    pub needs_link_filters: bool,
     /// A pass has found that the templates of all nodes may fit an exact result.
     pub needs_exact_templates: bool,
     /// The size of the blocks that the current pass has received, and that are not kept.
@@ -155,6 +159,8 @@ impl Calls {
             has_early_calls: false,
             unreached_round_count: 0,
             last_link_round: None,
+            link_refusals: None,
+            needs_link_filters: false,
             needs_exact_templates: false,
             unreserved_bytes: 0,
             usage: QueryUsage::new(session.own_node),

@@ -7,6 +7,7 @@ use super::pass::Pass;
 use crate::fanout::Updates;
 use crate::leaf::{Operator, OwnerOutput, Senders};
 use crate::operators::evaluate_spans::EvaluatedPage;
+use crate::operators::link_partition::LinkPartition;
 use crate::operators::probe::Probe;
 use crate::round_timing::RoundTimer;
 use futures::StreamExt;
@@ -30,7 +31,7 @@ const MAX_RESTART_SPREAD: Duration = Duration::from_millis(500);
 const SKIPPED_SENDER_LEVEL: FeatureLevel = 4;
 
 /// The manifest has changed during a round on owners, so its results do not all stand for the same ranges, or an owner
-/// has not reached all senders.
+/// has not reached all senders, or one has refused to link IDs.
 pub(super) struct ManifestChanged;
 
 /// What an owner returns.
@@ -134,6 +135,11 @@ impl Pass<'_> {
                         for (node, reason) in output.lost.drain(..) {
                             self.remove_skipped_sender(node, reason);
                         }
+                    }
+                    if let (LinkPartition::TAG, Ok(output), Some(refusals)) = (O::TAG, &mut output, &mut self.calls.link_refusals) {
+                        let losses = output.lost.extract_if(.., |loss| loss.1 == GapReason::Budget);
+                        refusals.extend(losses.map(|loss| loss.0));
+                        is_unchanged = refusals.is_empty();
                     }
                     let mut output = output.map(|output| self.accept_owner_output::<T, O>(output, &mut unreached));
                     let first = results.iter_mut().flatten().find_map(|first| first.result.as_mut());

@@ -8,6 +8,7 @@ use crate::operators::read_offered_links::OFFER_LEVEL;
 use crate::operators::select_tuples::NodeTuples;
 use crate::resources::tuple_history::NodeWeight;
 use insitu_model::causes::{Analysis, MAX_SAMPLE_SIZE};
+use insitu_model::links::IdPresence;
 use insitu_model::request::{Operation, PlanOverrides, Request, SemiJoin};
 use insitu_protocol::statement::{Statement, has_revisions};
 use insitu_protocol::{FeatureLevel, NodeIndex};
@@ -47,6 +48,8 @@ const MAX_LONG_SOURCE_TUPLES: u64 = 1_000_000;
 const MIN_TUPLES_FOR_SOURCE_CALL: u64 = 40_000;
 /// Owners of IDs are added at this rate. An ID takes about three times the bytes and the CPU time of a tuple.
 const MIN_OWNER_IDS: u64 = 20_000;
+/// The same if a parent may have parents. Each owner asks for those by itself, which may take a read of all logs.
+const MIN_CHAINED_OWNER_IDS: u64 = 64_000;
 /// The IDs that one owner links at a time.
 const MAX_OWNER_IDS: u64 = 250_000;
 /// Linking one trace from the log takes about as long as linking this many IDs from the index.
@@ -436,12 +439,17 @@ pub(super) fn plan_link_shuffle(
     overrides: &PlanOverrides,
     id_count: u64,
     node_count: usize,
+    presence: IdPresence,
 ) -> Option<Shuffle> {
+    let min_id_count = match presence.get_linked_ranks().count_ones() {
+        ..=1 => MIN_OWNER_IDS,
+        _ => MIN_CHAINED_OWNER_IDS,
+    };
     let owner_count = match overrides.owner_count {
         Some(count @ 2..) => u64::from(count).min(MAX_OWNERS),
         _ if id_count <= MAX_COORDINATOR_IDS => return None,
         _ => (id_count
-            .div_ceil(MIN_OWNER_IDS)
+            .div_ceil(min_id_count)
             .min(node_count.max(1) as u64))
         .min(MAX_PLANNED_OWNERS),
     };
@@ -456,10 +464,11 @@ pub(super) fn plan_link_transfer(
     overrides: &PlanOverrides,
     id_count: u64,
     feature_level: FeatureLevel,
+    needs_filters: bool,
 ) -> LinkTransfer {
     let has_filters = match overrides.semi_join {
         Some(kind) => kind != SemiJoin::Off,
-        None => id_count <= MAX_FILTERED_IDS,
+        None => needs_filters || id_count <= MAX_FILTERED_IDS,
     };
     let prefix_bits = match overrides.prefix_bits {
         _ if feature_level < OFFER_LEVEL => 0,
@@ -480,6 +489,19 @@ mod tests {
     fn plan(tuple_counts: &[u64], node_count: usize) -> Option<(u32, u32)> {
         let shuffle = plan_shuffle(&PlanOverrides::default(), tuple_counts, node_count)?;
         Some((shuffle.owner_count, shuffle.pass_count))
+    }
+
+    #[test]
+    fn ids_whose_parents_may_have_parents_get_fewer_owners() {
+        let count_owners = |primary_ranks| {
+            let presence = IdPresence {
+                primary_ranks,
+                child_ranks: 0b110,
+            };
+            let shuffle = plan_link_shuffle(&PlanOverrides::default(), 1_280_000, 64, presence);
+            shuffle.unwrap().owner_count
+        };
+        assert_eq!([0b101, 0b111].map(count_owners), [64, 20]);
     }
 
     #[test]

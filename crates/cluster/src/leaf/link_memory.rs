@@ -9,6 +9,7 @@ use insitu_memory::{Purpose, Reservation};
 use insitu_model::coverage::GapReason;
 use insitu_protocol::runtime::to_duration;
 use parking_lot::Mutex;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -29,12 +30,15 @@ fn get_max_id_count(tuple_count: u64) -> usize {
 
 impl NodeCall {
     /// Frees the query's IDs and links, and waits up to `max_wait` for the memory of `id_count` IDs with their links.
+    /// What exceeds `listed_id_count` IDs is for [`Leaf::add_spare_memory`].
     pub async fn replace_link_memory(
         &self,
         id_count: u64,
+        listed_id_count: Option<u64>,
         max_wait: Duration,
     ) -> Result<(), GapReason> {
         let leaf = &self.session.leaf;
+        (leaf.links.min_call_number).fetch_max(self.number, Ordering::SeqCst);
         // Other store calls hold their locks for long.
         leaf.call_store(|leaf| {
             leaf.drop_all_links();
@@ -42,6 +46,13 @@ impl NodeCall {
         })
         .await?;
         self.reserve_id_memory(id_count as usize, max_wait).await;
+        if let Some(count) = listed_id_count
+            && let Some(awaited) = &mut *leaf.links.awaited_memory.lock()
+        {
+            let listed_bytes = get_charged_bytes(MAX_NODE_IDS.min(count as usize) * BYTES_PER_ID);
+            let spare_bytes = awaited.get_amount().saturating_sub(listed_bytes);
+            *leaf.links.spare_memory.lock() = Some(awaited.split_off(spare_bytes));
+        }
         Ok(())
     }
 
@@ -90,6 +101,12 @@ impl NodeCall {
 }
 
 impl Leaf {
+    /// Fails for a pull from before [`NodeCall::replace_link_memory`], which would take the memory that the query waits for.
+    pub fn check_link_pull(&self, call_number: u32) -> Result<(), GapReason> {
+        let is_current = call_number >= self.links.min_call_number.load(Ordering::SeqCst);
+        is_current.then_some(()).ok_or(GapReason::Deadline)
+    }
+
     pub(super) fn create_link_memory(&self) -> LinkMemory {
         LinkMemory {
             reservation: self
@@ -107,6 +124,14 @@ impl Leaf {
             memory.reservation = reservation;
         }
         memory
+    }
+
+    /// Moves the spare part of the reservation of [`NodeCall::replace_link_memory`], if there is one, to `memory`.
+    pub(super) fn add_spare_memory(&self, memory: &mut LinkMemory) {
+        if let Some(spare) = self.links.spare_memory.lock().take() {
+            memory.byte_count += spare.get_amount() as usize;
+            memory.reservation.merge(spare);
+        }
     }
 
     /// Keeps the IDs of the at most `tuple_count` tuples that `add_runs` adds, if the budget has room for their links.

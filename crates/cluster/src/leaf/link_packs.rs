@@ -78,6 +78,7 @@ impl Leaf {
     /// `windows` are that of the events to link, and the node's range.
     pub fn read_link_pack(
         &self,
+        call_number: u32,
         rank: Rank,
         windows: [Window; 2],
         partition: IdPartition,
@@ -85,6 +86,7 @@ impl Leaf {
     ) -> Result<Arc<PartitionLinks>, GapReason> {
         let (index, count) = (partition.index as usize, partition.count as usize);
         let mut all_packs = self.links.packs.lock();
+        self.check_link_pull(call_number)?;
         all_packs.retain(|known| known.windows == windows && known.packs.len() == count);
         let position = all_packs.iter().position(|known| known.rank == rank);
         let position = position.unwrap_or_else(|| {
@@ -135,7 +137,13 @@ impl Leaf {
             .map(|it| it.links.get_size_bytes())
             .sum();
         let context = self.get_link_context(windows[0], windows[1]);
-        let reserve_bytes = |byte_count| memory.try_resize(kept_bytes + byte_count);
+        self.add_spare_memory(memory);
+        let mut total_bytes = kept_bytes;
+        // Until the read ends, the rest of the reservation is kept for it.
+        let reserve_bytes = |byte_count| {
+            total_bytes = kept_bytes + byte_count;
+            total_bytes <= memory.get_size_bytes() || memory.try_resize(total_bytes)
+        };
         let packed = pack_partitions(
             &*self.get_snapshot(),
             context,
@@ -146,6 +154,7 @@ impl Leaf {
             memory.try_resize(kept_bytes);
             return Err(GapReason::Budget);
         };
+        memory.try_resize(total_bytes);
         self.check_cancellation()?;
         for (index, links) in (packed.into_iter().enumerate()).filter(|it| is_read(&it.0)) {
             packs[index] = Some(LinkPack {

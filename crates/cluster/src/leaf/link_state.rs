@@ -9,6 +9,7 @@ use insitu_query::time::Window;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 
 /// With one link.
 pub(crate) const BYTES_PER_ID: usize = SortedIds::BYTES_PER_ID + LinkGraph::MAX_BYTES_PER_LINK;
@@ -32,6 +33,10 @@ pub(crate) struct LinkState {
     pub(super) has_new_filter: tokio::sync::Notify,
     /// For the next list of IDs, or set of links without one.
     pub(super) awaited_memory: Mutex<Option<Reservation>>,
+    /// For the next read of packs or set of links, after this node has refused an owner's call.
+    pub(super) spare_memory: Mutex<Option<Reservation>>,
+    /// The pulls of earlier calls belong to a round on owners that the coordinator has abandoned.
+    pub(super) min_call_number: AtomicU32,
 }
 
 /// This node's links of one rank.

@@ -107,16 +107,20 @@ impl Leaf {
                     None => links.len(),
                 };
                 let is_large = partition.count > 1 && link_count as u64 > MAX_COORDINATOR_IDS;
+                let mut abandoned_memory = None;
                 if is_large {
                     // A call of an abandoned round may arrive late, and the sets on owners are numbered in order.
                     if sets.iter().any(|set| set.is_large && set.id > id) {
                         return Err(GapReason::Deadline);
                     }
-                    sets.retain(|set| !set.is_large);
+                    let earlier = sets.extract_if(.., |set| set.is_large);
+                    abandoned_memory = earlier.filter_map(|set| Some(set.builder?.1)).last();
                     self.drop_selections(|selection| selection.has_large_graph());
                 }
                 let memory = ids.and_then(|ids| ids.link_memory.lock().take());
-                let memory = memory.unwrap_or_else(|| self.take_awaited_memory());
+                let mut memory =
+                    (memory.or(abandoned_memory)).unwrap_or_else(|| self.take_awaited_memory());
+                self.add_spare_memory(&mut memory);
                 LinkSet {
                     id,
                     range,
@@ -185,6 +189,7 @@ impl Leaf {
         self.links.sets.lock().clear();
         self.links.packs.lock().clear();
         self.links.awaited_memory.lock().take();
+        self.links.spare_memory.lock().take();
         self.drop_selections(|it| it.graph.is_some() || it.keyless.get().is_some());
     }
 }

@@ -44,7 +44,11 @@ impl Operator for AddLinks {
     }
 
     async fn run(self, call: NodeCall, encoded_links: Bytes) -> Result<Block, GapReason> {
+        let call_number = call.number;
         let add_links = move |operator: &Self, leaf: &Leaf, range| {
+            if operator.partition != IdPartition::ALL {
+                leaf.check_link_pull(call_number)?;
+            }
             let selection = leaf.get_selection(operator.key, range)?;
             let held = match operator.has_listed_ids {
                 true => Some(leaf.find_keyless_tuples(&selection)),

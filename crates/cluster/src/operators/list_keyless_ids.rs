@@ -77,7 +77,11 @@ impl Operator for ListKeylessIds {
     }
 
     async fn run(self, call: NodeCall, key: SelectionKey) -> Result<Block, GapReason> {
+        let call_number = call.number;
         let list_ids = move |operator: &Self, leaf: &Leaf, range| {
+            if operator.partition != IdPartition::ALL {
+                leaf.check_link_pull(call_number)?;
+            }
             let ids = operator.list_ids(leaf, &*leaf.get_selection(key, range)?);
             Ok(Vec::from_iter(ids).into())
         };

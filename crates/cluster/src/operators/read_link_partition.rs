@@ -33,13 +33,20 @@ impl ReadLinkPartition {
         call: NodeCall,
         convert: impl FnOnce(&PartitionLinks) -> Result<Vec<u8>, GapReason> + Send + 'static,
     ) -> Result<Block, GapReason> {
-        let read_pack = |operator: &Self, leaf: &Leaf, range| {
+        let call_number = call.number;
+        let read_pack = move |operator: &Self, leaf: &Leaf, range| {
             let fields = &leaf.statement.fields.ids;
             if !fields.list_ranks().contains(&operator.rank) {
                 return Err(GapReason::Version);
             }
             let (windows, filter) = ([operator.window, range], operator.filter.as_ref());
-            let pack = leaf.read_link_pack(operator.rank, windows, operator.partition, filter)?;
+            let pack = leaf.read_link_pack(
+                call_number,
+                operator.rank,
+                windows,
+                operator.partition,
+                filter,
+            )?;
             Ok(Reply {
                 output: (),
                 frames: vec![Frame::new(leaf.node, FrameKind::Binary, convert(&pack)?)],

@@ -17,10 +17,13 @@ pub(crate) struct ReserveLinkMemory {
     pub number: u32,
     /// After this long, the node replies without a reservation.
     pub timeout: Micros,
+    /// The node will list this many IDs, and keeps the rest of the reservation for the links that owners pull or send.
+    pub listed_id_count: Option<u64>,
 }
 tag_struct!(ReserveLinkMemory {
     1: number,
-    2: timeout
+    2: timeout,
+    3: listed_id_count
 });
 
 impl Operator for ReserveLinkMemory {
@@ -37,7 +40,8 @@ impl Operator for ReserveLinkMemory {
     }
 
     async fn run(self, call: NodeCall, id_count: u64) -> Result<Block, GapReason> {
-        (call.replace_link_memory(id_count, to_duration(self.timeout))).await?;
+        let max_wait = to_duration(self.timeout);
+        (call.replace_link_memory(id_count, self.listed_id_count, max_wait)).await?;
         Ok(call.build_block(()))
     }
 

@@ -4,9 +4,11 @@ use crate::fleet::*;
 use crate::store::Event;
 use futures::future::join_all;
 use insitu_cluster::Limits;
+use insitu_model::coverage::GapReason;
 use insitu_model::record::Status;
 use insitu_model::request::SemiJoin;
 use insitu_query::time::MILLISECOND;
+use std::ops::Range;
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -49,4 +51,67 @@ fn queries_that_each_need_most_of_the_link_memory_take_turns() {
             fleet.assert_idle();
         });
     }
+}
+
+/// Each node logs its word for the traces of its range, in `limit_bytes` of query memory.
+async fn start_linked_fleet(
+    seed: u64,
+    logs: &[(&'static str, Range<u32>)],
+    limit_bytes: u64,
+) -> Fleet {
+    let list_events = |(word, traces): &(&'static str, Range<u32>)| {
+        let build_event = |trace| Event {
+            time: WINDOW.since + i64::from(trace) * MILLISECOND,
+            trace,
+            word,
+        };
+        Vec::from_iter(traces.clone().map(build_event))
+    };
+    let limits = Limits {
+        query_memory_bytes: limit_bytes,
+        ..Limits::default()
+    };
+    let events = logs.iter().map(list_events).collect();
+    Fleet::new(seed, events, limits).start_agents().await
+}
+
+/// The gateway is the lowest or the highest node, and holds the links of two queries at most.
+#[test]
+fn queries_take_turns_for_the_link_memory_of_a_node_with_pairs() {
+    for seed in 0..4 {
+        simulate(async {
+            let list_logs = |index: u32| ("proxied", index * 10_000..(index + 1) * 10_000);
+            let mut logs = Vec::from_iter((0..6).map(list_logs));
+            logs.insert(seed as usize % 2 * 6, ("routed", 0..60_000));
+            let fleet = &start_linked_fleet(seed, &logs, 3 << 20).await;
+            let mut request = build_traces_request("{proxied}");
+            request.options.limit = Some(0);
+            request.options.plan.owner_count = Some(16);
+            request.options.plan.semi_join = (seed < 2).then_some(SemiJoin::Off);
+            let run_query = |index| fleet.run_query(index, &request);
+            for answer in join_all((0..6).map(run_query)).await {
+                let summary = answer.summary;
+                assert_eq!(summary.status, Status::Complete, "{:?}", summary.reason);
+                assert_eq!(summary.count.certain, 60_000);
+            }
+            sleep(Duration::from_millis(50)).await;
+            fleet.assert_idle();
+        });
+    }
+}
+
+#[test]
+fn node_whose_links_never_fit_is_lost_before_the_timeout() {
+    simulate(async {
+        let list_logs = |index: u32| ("proxied", index * 25_000..(index + 1) * 25_000);
+        let mut logs = Vec::from_iter((0..8).map(list_logs));
+        logs.push(("routed", 0..200_000));
+        let fleet = &start_linked_fleet(1, &logs, 3 << 20).await;
+        let mut request = build_traces_request("{proxied}");
+        request.options.limit = Some(0);
+        request.options.plan.owner_count = Some(64);
+        let answer = fleet.run_query(0, &request).await;
+        assert_eq!(answer.list_losses(), [(8, GapReason::Budget)]);
+        assert!(answer.elapsed.as_micros() < request.options.timeout as u128 / 2);
+    });
 }

@@ -2,20 +2,111 @@
 //!
 //! A node first lists its IDs with the memory that is free. A query that lacks some waits on the lowest such node, and
 //! meanwhile holds link memory only on lower ones, so no two queries wait for each other. A node serves its waiters in
-//! the order of their ranks.
+//! the order of their ranks. The same holds for a node that has no memory for the links that owners pull or send.
 
 use super::selections::Selections;
 use crate::engine::pass::Pass;
+use crate::engine::planner::plan_link_transfer;
 use crate::leaf::{BYTES_PER_ID, IdPartition, MAX_COORDINATOR_IDS, MAX_NODE_IDS, Operator};
 use crate::operators::add_links::AddLinks;
 use crate::operators::list_keyless_ids::{KeylessIds, ListKeylessIds};
 use crate::operators::reserve_link_memory::{LINK_MEMORY_LEVEL, ReserveLinkMemory};
 use crate::operators::select_tuples::SelectTuples;
 use insitu_join::links::LinkGraph;
+use insitu_model::links::IdPresence;
 use insitu_protocol::{NodeIndex, decode};
 use insitu_query::Micros;
 use insitu_query::ids::RankMask;
+use std::collections::BTreeMap;
 use tokio::time::Instant;
+
+/// A node that still refuses a call of an owner after this many waits is lost, since its links may never fit.
+const MAX_NODE_WAITS: usize = 2;
+/// The same for the waits on all nodes.
+const MAX_WAITS: usize = 5;
+/// A node with pairs is awaited for the memory of at most this many IDs, which leaves room for its read and for an owner.
+const MAX_PAIR_NODE_IDS: u64 = 1_000_000;
+
+/// The attempts to link a selection on owners.
+pub(super) struct LinkRetries {
+    end: Instant,
+    awaited_nodes: Vec<NodeIndex>,
+    has_next_attempt: bool,
+}
+
+impl LinkRetries {
+    pub fn new(pass: &Pass<'_>) -> LinkRetries {
+        LinkRetries {
+            end: get_wait_end(pass),
+            awaited_nodes: Vec::new(),
+            has_next_attempt: true,
+        }
+    }
+
+    /// Whether another attempt may follow the next one.
+    pub fn can_retry(&self, pass: &Pass<'_>) -> bool {
+        self.has_next_attempt
+            && Instant::now() < self.end
+            && pass.manifest.get_feature_level() >= LINK_MEMORY_LEVEL
+    }
+
+    /// Has the owners of the IDs of `lists` send filters from now on, or else waits for the link memory of `node`.
+    pub async fn prepare_retry(
+        &mut self,
+        pass: &mut Pass<'_>,
+        node: NodeIndex,
+        lists: &[KeylessIds],
+    ) {
+        let id_count: u64 = lists.iter().map(|list| list.count).sum();
+        let has_pairs = list_pair_nodes(pass).iter().any(|entry| entry.0 == node);
+        let (overrides, level) = (
+            &pass.request.options.plan,
+            pass.manifest.get_feature_level(),
+        );
+        let has_filters =
+            |is_needed| plan_link_transfer(overrides, id_count, level, is_needed).has_filters;
+        if has_pairs && has_filters(true) != has_filters(pass.calls.needs_link_filters) {
+            pass.calls.needs_link_filters = true;
+            return;
+        }
+        self.awaited_nodes.push(node);
+        let wait_count = self.awaited_nodes.iter().filter(|&&it| it == node).count();
+        self.has_next_attempt = wait_count < MAX_NODE_WAITS && self.awaited_nodes.len() < MAX_WAITS;
+        let list = lists.iter().find(|list| list.node == node);
+        let listed_count = list.map_or(0, |list| list.count);
+        // The memory of an ID holds two links of a pack.
+        let expected_count = match wait_count {
+            1 => 2 * listed_count + u64::from(has_pairs) * id_count / 2,
+            _ => MAX_NODE_IDS as u64,
+        };
+        let awaited_count = match has_pairs {
+            true => expected_count.min(MAX_PAIR_NODE_IDS).max(listed_count),
+            false => expected_count,
+        };
+        let id_counts = list_id_counts(pass, lists, (node, awaited_count));
+        replace_link_memory(pass, id_counts, Some(listed_count), self.end).await;
+    }
+}
+
+/// The nodes whose pairs may link a tuple.
+pub(super) fn list_pair_nodes(pass: &Pass<'_>) -> Vec<(NodeIndex, IdPresence)> {
+    let linked_ranks = pass.manifest.get_id_presence().get_linked_ranks();
+    let mut presences = pass.manifest.list_id_presences();
+    presences.retain(|entry| entry.1.child_ranks & linked_ranks != 0);
+    presences
+}
+
+/// For [`replace_link_memory`]: `awaited`, and a count of 0 for each higher node that has pairs or one of `lists`.
+fn list_id_counts(
+    pass: &Pass<'_>,
+    lists: &[KeylessIds],
+    awaited: (NodeIndex, u64),
+) -> Vec<(NodeIndex, u64)> {
+    let pair_nodes = list_pair_nodes(pass).into_iter().map(|entry| entry.0);
+    let nodes = lists.iter().map(|list| list.node).chain(pair_nodes);
+    let released = nodes.filter(|&node| node > awaited.0).map(|node| (node, 0));
+    Vec::from_iter(BTreeMap::from_iter(released.chain([awaited])))
+}
 
 impl KeylessIds {
     /// Whether the node could list its IDs, or more of them, with more memory.
@@ -67,11 +158,10 @@ pub(super) async fn recount_with_memory(
         (lists.iter()).position(|list| Some(list.node) > last_awaited && list.lacks_memory())
         && Instant::now() < end
     {
-        let (first, higher) = (&lists[index], &lists[index + 1..]);
+        let first = &lists[index];
         last_awaited = Some(first.node);
-        let released = higher.iter().map(|list| (list.node, 0));
-        let id_counts = [(first.node, first.count)].into_iter().chain(released);
-        if !replace_link_memory(pass, id_counts.collect(), end).await {
+        let id_counts = list_id_counts(pass, &lists, (first.node, first.count));
+        if !replace_link_memory(pass, id_counts, None, end).await {
             break;
         }
         lists = count_ids(pass, selections, child_ranks).await;
@@ -85,10 +175,11 @@ pub(super) fn get_wait_end(pass: &Pass<'_>) -> Instant {
 }
 
 /// Has each node of `id_counts` drop the query's IDs and links, and wait until `end` for the memory of that many.
-/// Returns false if some node is too old for that.
+/// See [`ReserveLinkMemory::listed_id_count`]. Returns false if some node is too old for that.
 pub(super) async fn replace_link_memory(
     pass: &mut Pass<'_>,
     id_counts: Vec<(NodeIndex, u64)>,
+    listed_id_count: Option<u64>,
     end: Instant,
 ) -> bool {
     if pass.manifest.get_feature_level() < LINK_MEMORY_LEVEL {
@@ -105,6 +196,7 @@ pub(super) async fn replace_link_memory(
     let operator = ReserveLinkMemory {
         number: pass.calls.take_call_number(),
         timeout: end.duration_since(Instant::now()).as_micros() as Micros,
+        listed_id_count,
     };
     pass.gather(operator, id_counts).await;
     true

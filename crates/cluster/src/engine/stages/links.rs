@@ -4,7 +4,9 @@
 //! tuples, which keeps their file order. Few IDs go through the coordinator, and many through owners by hash. If a
 //! required step is rare, only the links of its traces are found.
 
-use super::link_memory::{count_ids, get_wait_end, recount_with_memory, replace_link_memory};
+use super::link_memory::{
+    LinkRetries, count_ids, get_wait_end, list_pair_nodes, recount_with_memory, replace_link_memory,
+};
 use super::selections::{Selections, build_operator};
 use crate::engine::owners::ManifestChanged;
 use crate::engine::pass::Pass;
@@ -92,9 +94,35 @@ pub(super) async fn link_tuples(
     selections: &mut Selections,
     sources: &[(StepMask, u64)],
 ) {
+    let mut retries = LinkRetries::new(pass);
+    loop {
+        pass.calls.link_refusals = retries.can_retry(pass).then(Vec::new);
+        let decision_count = pass.summary.decisions.len();
+        let Err((node, lists)) = try_link_tuples(pass, selections, sources).await else {
+            return;
+        };
+        pass.summary.decisions.truncate(decision_count);
+        pass.manifest.deferred_constant = None;
+        retries.prepare_retry(pass, node, &lists).await;
+        selections.retain_counted(&pass.manifest);
+    }
+}
+
+/// The lowest node that has refused a call of an owner in this attempt.
+fn find_refusing_node(pass: &Pass<'_>) -> Option<NodeIndex> {
+    pass.calls.link_refusals.iter().flatten().copied().min()
+}
+
+/// If a node refuses a call of an owner, it links no tuple, and returns that node and the lists of IDs.
+async fn try_link_tuples(
+    pass: &mut Pass<'_>,
+    selections: &mut Selections,
+    sources: &[(StepMask, u64)],
+) -> Result<(), (NodeIndex, Vec<KeylessIds>)> {
     let (source_steps, source_count) = sources[0];
     pass.held_links = None;
-    let child_ranks = pass.manifest.get_id_presence().child_ranks;
+    let presence = pass.manifest.get_id_presence();
+    let child_ranks = presence.child_ranks;
     let fields = &pass.session.leaf.statement.fields.ids;
     // Unless some node has 128-bit IDs, those of 64 bits are keys.
     let short_rank = fields.find_rank(&IdField::ShortTrace);
@@ -114,7 +142,7 @@ pub(super) async fn link_tuples(
         .map(|list| list.count as f64 / list.max_count.max(1) as f64)
         .reduce(f64::max);
     if lists.is_empty() {
-        return;
+        return Ok(());
     }
     let nodes = Vec::from_iter(lists.iter().map(|list| list.node));
     let node_count = pass.manifest.list_live_nodes().len();
@@ -124,7 +152,7 @@ pub(super) async fn link_tuples(
         && should_link_from_source(overrides, source_count, id_count, node_count, is_over_limit);
     if is_over_limit && !is_from_source {
         selections.links.excess_factor = excess_factor;
-        return;
+        return Ok(());
     }
     let unsearched_sources = Vec::from_iter(
         (sources[usize::from(is_from_source)..].iter())
@@ -145,7 +173,7 @@ pub(super) async fn link_tuples(
         let max_link_count = limited.map(KeylessIds::get_max_link_count).min();
         link_from_source(pass, selections, &lists, source_steps, max_link_count).await
     } else {
-        let shuffle = plan_link_shuffle(overrides, id_count, node_count);
+        let shuffle = plan_link_shuffle(overrides, id_count, node_count, presence);
         pass.summary.decisions.push(Decision::Link {
             id_count,
             node_count: nodes.len(),
@@ -159,8 +187,10 @@ pub(super) async fn link_tuples(
     // The planner knows only the number of IDs, and each may have thousands of links.
     if result == Err(GapReason::Budget)
         && !is_over_limit
+        && find_refusing_node(pass).is_none()
         && id_count < FALLBACK_LINK_COUNT
-        && let Some(shuffle) = plan_link_shuffle(overrides, FALLBACK_LINK_COUNT, node_count)
+        && let Some(shuffle) =
+            plan_link_shuffle(overrides, FALLBACK_LINK_COUNT, node_count, presence)
     {
         pass.summary.decisions.push(Decision::Link {
             id_count,
@@ -168,6 +198,9 @@ pub(super) async fn link_tuples(
             shuffle: Some(shuffle),
         });
         result = link_on_owners(pass, selections, &lists, shuffle).await;
+    }
+    if let Some(node) = find_refusing_node(pass) {
+        return Err((node, lists));
     }
     if let (Some(true), Some(unlinked), Ok(())) =
         (pass.manifest.deferred_constant.take(), unlinked, result)
@@ -183,6 +216,7 @@ pub(super) async fn link_tuples(
             .for_each(|node| pass.manifest.remove_node(node, reason));
     }
     selections.retain_counted(&pass.manifest);
+    Ok(())
 }
 
 /// False if no trace of one of `sources` has a constant. Every match is among the traces of each of them.
@@ -261,7 +295,7 @@ async fn link_from_source(
     let unlisted = lists.iter().filter(|list| list.count > list.max_count);
     let id_counts = Vec::from_iter(unlisted.map(|list| (list.node, links.len() as u64)));
     if !id_counts.is_empty() {
-        replace_link_memory(pass, id_counts, get_wait_end(pass)).await;
+        replace_link_memory(pass, id_counts, None, get_wait_end(pass)).await;
     }
     let encoded = Bytes::from(encode_links(links, &[]));
     let arguments = lists
@@ -534,6 +568,9 @@ async fn link_on_owners(
         if let Ok(result) = run_owners(pass, selections.key, lists, shuffle).await {
             break result?;
         }
+        if find_refusing_node(pass).is_some() {
+            return Err(GapReason::Budget);
+        }
     };
     selections.links.sources = sources;
     let nodes = Vec::from_iter(lists.iter().map(|list| list.node));
@@ -553,9 +590,7 @@ async fn run_owners(
     lists: &[KeylessIds],
     shuffle: Shuffle,
 ) -> Result<Result<(u64, Vec<NodeIndex>), GapReason>, ManifestChanged> {
-    let linked_ranks = pass.manifest.get_id_presence().get_linked_ranks();
-    let mut presences = pass.manifest.list_id_presences();
-    presences.retain(|entry| entry.1.child_ranks & linked_ranks != 0);
+    let presences = list_pair_nodes(pass);
     let sources = Vec::from_iter(presences.iter().map(|entry| entry.0));
     let targets = pass.build_targets(sources.iter().map(|&node| (node, ())));
     let count = shuffle.owner_count * shuffle.pass_count;
@@ -564,7 +599,7 @@ async fn run_owners(
         &pass.request.options.plan,
         pass.manifest.get_feature_level(),
     );
-    let transfer = plan_link_transfer(overrides, id_count, level);
+    let transfer = plan_link_transfer(overrides, id_count, level, pass.calls.needs_link_filters);
     let mut template = LinkPartition {
         filter_count: shuffle.owner_count * u32::from(transfer.has_filters),
         prefix_bits: transfer.prefix_bits,
