@@ -18,3 +18,14 @@
 - **Still open,** if no peer returns a list with the log: in a fleet of one node, among peers of 0.4.0, while the keepers are down (as in 2087), for a log of the last 45 s, or past those limits.
   The node then has the disk and the answers of a first install whose ungrouped source has an ordinary file of that name. It writes nothing to a log or beside it, so nothing else could have kept the group.
   Denying every file of unknown origin would close all archives of each new node. Waiting for all peers would hide a new node's logs from limited users while any peer is down; that is left to try for the keepers alone.
+
+## The independent check of that argument
+
+A tester, run by a model, broke it. It holds only for a fleet of one node, or one whose peers all run 0.4.0, so the bug stays open and is no assumption.
+
+- **The list of open cases was incomplete.** 2561, 2562, 2563 and 2565 leaked while the keepers were up. Each has its own file.
+- **Keepers down.** With 8 nodes and the 3 keepers stopped, a limited user read 50 of 50 lines until they returned, although all 4 other peers knew the node from its clock.
+  Left to try: each peer keeps the node's `state_time` and whether it had groups. The node could then give limited users a gap for files of unknown origin until a list returns, and a first install would never wait.
+- **The last 45 s** (from reading). A ping to the keepers at each change of access would leave one round trip.
+- **The limits** (from reading). A list could state from which modification time it omits entries, so that only older files of unknown origin are in doubt.
+- **Not run.** A change of the grid while a node is down may leave it without any of its keepers as a peer.

@@ -102,6 +102,7 @@ pub(crate) struct SharedCatalog {
     saved_access_version: AtomicU64,
     /// It only grows. A successor shares it, since one may arrive during a reload.
     group_backups: Arc<Mutex<Vec<Arc<GroupBackup>>>>,
+    has_empty_initial_state: bool,
 }
 
 #[derive(Default)]
@@ -221,9 +222,11 @@ impl Catalog {
             }
             None => StoredState::load(&cache)?,
         };
+        let state = Arc::new(stored_state.restore(&config, &patterns));
         Ok(Catalog(Arc::new(SharedCatalog {
+            has_empty_initial_state: state.streams.is_empty(),
             latest: Mutex::new(Latest {
-                state: Arc::new(stored_state.restore(&config, &patterns)),
+                state,
                 applied_backup_count,
                 ..Latest::default()
             }),
@@ -271,6 +274,11 @@ impl Catalog {
         let state = Latest::get_state(self.0.latest.lock());
         let backup = GroupBackup::new(&state.group_history, list_identities(&state.streams));
         (backup.and_then(|it| postcard::to_vec(&it).ok())).unwrap_or_default()
+    }
+
+    /// Whether the catalog was opened without a record of any file, as after damage to its state file.
+    pub fn needs_group_backup(&self) -> bool {
+        self.0.has_empty_initial_state
     }
 
     /// Every listing that starts after this call applies `backup`, which can only add groups. It does not block.

@@ -59,6 +59,11 @@ pub trait LogStore: Send + Sync {
         Vec::new()
     }
 
+    /// Whether the store was opened without a record of its files, and so of their access groups. It does not block.
+    fn needs_group_backup(&self) -> bool {
+        false
+    }
+
     /// Every later snapshot applies `backup`. It does not block.
     fn restore_groups(&self, _backup: &[u8]) {}
 

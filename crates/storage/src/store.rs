@@ -230,6 +230,10 @@ impl LogStore for Store {
         self.shared.catalog.encode_group_backup()
     }
 
+    fn needs_group_backup(&self) -> bool {
+        self.shared.catalog.needs_group_backup()
+    }
+
     fn restore_groups(&self, backup: &[u8]) {
         self.shared.catalog.restore_groups(backup);
     }

@@ -22,6 +22,8 @@ const MAX_FILE_COUNT: usize = 256;
 const MAX_DELETED_FILE_COUNT: usize = 64;
 /// A peer keeps no record with a longer [`LogRecord::group_backup`]. A store's is far below it.
 const MAX_GROUP_BACKUP_BYTES: usize = 4 << 20;
+/// A peer keeps the access groups of this many nodes that have left the inventory, since one may join again with its logs.
+const MAX_UNLISTED_NODE_COUNT: usize = 32;
 /// Of the peers that answer, this many get the record.
 const KEEPER_COUNT: usize = 3;
 /// A peer without a pong for this long is replaced as a keeper.
@@ -60,6 +62,8 @@ pub(crate) struct LogRecords {
     unknown_window: Window,
     /// The state directory had no records at the agent's start.
     pub is_new: bool,
+    /// The store has no state, so the peers are to return even a record that this state knows.
+    pub needs_groups: bool,
     /// `missing_files` has files that no listing has been compared with.
     pub needs_listing: bool,
     /// For each peer that keeps records: when it last answered, and the time of the record that it had.
@@ -78,6 +82,7 @@ impl LogRecords {
             node: node.to_owned(),
             needs_listing: false,
             is_new: saved.is_none(),
+            needs_groups: false,
             unknown_window: Window {
                 since: (records.record_time)
                     .map_or(records.state_time, |time| time.saturating_add(1)),
@@ -235,6 +240,10 @@ impl LogRecords {
                 .max(self.unknown_window.until);
             saved.record_time != record_time && now - last_time < MAX_SAVE_WAIT
         });
+        let mut unknown_window = self.unknown_window;
+        if self.needs_groups {
+            unknown_window.since = unknown_window.since.min(self.records.state_time);
+        }
         LogRecordUpdate {
             state_time: self.records.state_time,
             // The peer may replace the earlier record only once a crash cannot lose it.
@@ -243,7 +252,7 @@ impl LogRecords {
             record: (is_outdated && !awaits_save && is_keeper())
                 .then(|| self.own_record.clone())
                 .flatten(),
-            unknown_window: Some(self.unknown_window).filter(|window| window.since < window.until),
+            unknown_window: Some(unknown_window).filter(|window| window.since < window.until),
         }
     }
 
@@ -260,6 +269,12 @@ impl LogRecords {
         let records = &mut self.records;
         let record = (reply.earlier_record).filter(|it| Some(it.time) > records.restored_time)?;
         records.restored_time = Some(record.time);
+        let is_known =
+            record.state_time >= records.state_time && !self.unknown_window.contains(record.time);
+        if self.needs_groups && is_known {
+            self.needs_listing |= !record.group_backup.is_empty();
+            return Some(record.group_backup);
+        }
         records.omitted_since = record.omitted_since;
         if let Some(window) = record.lost_window {
             records.lost_window = unite_windows(records.lost_window, window);
@@ -299,9 +314,10 @@ impl LogRecords {
     ) -> LogRecordReply {
         let kept_records = &mut self.records.kept_records;
         let kept = kept_records.remove(peer);
-        let kept =
-            kept.filter(|(known, _)| known.zip(enrolled).is_none_or(|(old, new)| old == new));
-        let kept = kept.map(|(_, record)| record);
+        let kept = kept.and_then(|(known, record)| match known.zip(enrolled) {
+            Some((old, new)) if old != new => extract_groups(&record),
+            _ => Some(record),
+        });
         let earlier_record = kept.clone().filter(|record| {
             let is_unknown = record.state_time < update.state_time
                 || (update.unknown_window).is_some_and(|window| window.contains(record.time));
@@ -328,7 +344,14 @@ impl LogRecords {
     }
 
     pub fn retain_nodes(&mut self, is_listed: impl Fn(&str) -> bool) {
-        (self.records.kept_records).retain(|node, _| is_listed(node));
+        let kept_records = &mut self.records.kept_records;
+        let mut unlisted = Vec::from_iter(
+            (kept_records.extract_if(.., |node, _| !is_listed(node))).filter_map(
+                |(node, (enrolled, record))| Some((node, (enrolled, extract_groups(&record)?))),
+            ),
+        );
+        unlisted.sort_by_key(|(_, (_, record))| Reverse(record.time));
+        kept_records.extend(unlisted.into_iter().take(MAX_UNLISTED_NODE_COUNT));
     }
 
     /// The content of [`FILE_PATH`] if that has changed and needs no listing, and what [`Self::mark_saved`] needs.
@@ -348,6 +371,16 @@ impl LogRecords {
 }
 
 pub(crate) struct SavedState(SavedRecords);
+
+/// The part of `record` that holds for any later node of that name: its groups apply only to the same content.
+fn extract_groups(record: &LogRecord) -> Option<LogRecord> {
+    (!record.group_backup.is_empty()).then(|| LogRecord {
+        state_time: record.state_time,
+        time: record.time,
+        group_backup: record.group_backup.clone(),
+        ..LogRecord::default()
+    })
+}
 
 fn describe_file(file: &SnapshotFile) -> RecordedFile {
     RecordedFile {

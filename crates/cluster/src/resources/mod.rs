@@ -156,11 +156,9 @@ impl Resources {
             log_records: config.state_directory.as_ref().map(|directory| {
                 let bytes = std::fs::read(directory.join(log_records::FILE_PATH));
                 let now = runtime.get_time();
-                Mutex::new(LogRecords::new(
-                    &config.node,
-                    &bytes.unwrap_or_default(),
-                    now,
-                ))
+                let mut records = LogRecords::new(&config.node, &bytes.unwrap_or_default(), now);
+                records.needs_groups = store.needs_group_backup();
+                Mutex::new(records)
             }),
             earlier_record_received: Default::default(),
             shutdown: CancellationToken::new(),

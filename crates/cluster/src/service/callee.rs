@@ -144,7 +144,8 @@ async fn open_session(
             "the query ID differs from the signed one",
         ));
     }
-    super::log_records::wait_for_earlier_record(resources).await;
+    super::log_records::wait_for_earlier_record(resources, verified.statement.groups.is_some())
+        .await;
     let direct_caller = Some(caller).filter(|_| !open.is_forwarded);
     check_first_call(
         resources,

@@ -49,9 +49,11 @@ pub(super) async fn save_log_records(resources: &Resources) {
     }
 }
 
-/// Returns once a node without an earlier state has had the pongs that tell it whether it has lost logs.
-pub(super) async fn wait_for_earlier_record(resources: &Resources) {
-    if (resources.log_records.as_ref()).is_some_and(|records| records.lock().is_new) {
+/// Returns once a node without an earlier state has had the pongs that tell it whether it has lost logs. With
+/// `is_limited_user`, any node waits, since its state may be an old snapshot that lacks the groups of a log.
+pub(super) async fn wait_for_earlier_record(resources: &Resources, is_limited_user: bool) {
+    let records = resources.log_records.as_ref();
+    if records.is_some_and(|records| is_limited_user || records.lock().is_new) {
         let synchronized = resources.config.status.synchronized.cancelled();
         timeout(MAX_FIRST_PONG_WAIT, synchronized).await.ok();
     }

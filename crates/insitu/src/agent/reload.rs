@@ -163,6 +163,10 @@ impl LogStore for ReloadableStore {
         self.get_store().encode_group_backup()
     }
 
+    fn needs_group_backup(&self) -> bool {
+        self.get_store().needs_group_backup()
+    }
+
     fn restore_groups(&self, backup: &[u8]) {
         self.get_store().restore_groups(backup);
     }

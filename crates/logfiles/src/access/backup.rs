@@ -94,8 +94,10 @@ impl GroupBackup {
                 let Some(mut kind) = content.classify_file(fingerprint, |_| None) else {
                     continue;
                 };
-                // A later file may have the inode number, but not the same dated lines too.
-                if is_same_file && kind == ContentMatch::Partial {
+                // A later file may have the inode number, but neither the same dated lines nor the earlier birth time.
+                if is_same_file
+                    && (kind == ContentMatch::Partial || !content.predates_file(fingerprint))
+                {
                     kind = ContentMatch::Same;
                 }
                 is_present |= is_same_file || is_same_generation || kind == ContentMatch::Same;

@@ -95,6 +95,11 @@ impl RemovedContent {
         self.samples.line_hashes.first().copied()
     }
 
+    /// Whether `file` is known to have been created after the last write of this content.
+    pub(super) fn predates_file(&self, file: &Fingerprint) -> bool {
+        file.stamp.born > Some(self.modified)
+    }
+
     /// The part of the head of `file` that this content had too, if one of the two starts the other.
     pub fn find_shared_head<'a>(&self, file: &'a Fingerprint) -> Option<&'a [u8]> {
         let own = &self.samples;

@@ -268,6 +268,22 @@ fn backup_restores_the_group_of_a_moved_log_and_closes_no_other() {
 }
 
 #[test]
+fn backup_restores_the_group_of_an_undated_log() {
+    for archive in ["archive/*", "archive/* default"] {
+        let (logs, sources) = (LogDirectory::new(), ["pay/*.log partner", archive]);
+        logs.write("pay/a.log", "card declined\n");
+        logs.wait_for_settled_stamps();
+        let catalog = open_catalog(&logs, &sources);
+        assert_views(&logs, &catalog, ["pay/a.log", ""]);
+        let backup = catalog.encode_group_backup();
+        drop(catalog);
+        move_file(&logs, "pay/a.log", "archive/saved.log");
+        let catalog = restore_catalog(&logs, &sources, &backup, false);
+        assert_views(&logs, &catalog, ["archive/saved.log", ""]);
+    }
+}
+
+#[test]
 fn content_that_returns_under_another_inode_keeps_its_group() {
     for content in [
         generate_lines(0..3),

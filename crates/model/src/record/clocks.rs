@@ -61,16 +61,26 @@ impl ResultClocks {
     /// The default of an agent's `clock_skew`, which holds for a result without clocks.
     pub const DEFAULT_SKEW: Micros = 500 * MILLISECOND;
 
-    /// For the clocks of a search in `window`. An offset counts only against another, so each of `nodes` without one gets the bound.
+    /// For the clocks of a search in `window`. An offset counts only against another, so each of `nodes` without one gets
+    /// a range. It was either measured near the reference, or not measured, and is then as likely near any other clock.
     pub fn add_bounded_clocks<'a>(&mut self, nodes: impl Iterator<Item = &'a str>, window: Window) {
         if self.offsets.values().all(|clock| clock.periods.is_empty()) {
             return;
         }
+        let (low, high) = self.find_offset_range(window);
+        let range = (
+            low.saturating_sub(self.skew),
+            high.saturating_add(self.skew),
+        );
         for node in nodes {
-            let bound = if node == self.reference { 0 } else { self.skew };
+            let (low, high) = if node == self.reference {
+                (0, 0)
+            } else {
+                range
+            };
             let periods = &mut self.offsets.entry(node.to_owned()).or_default().periods;
             if periods.is_empty() {
-                periods.push(ClockPeriod::new(-bound, bound, window));
+                periods.push(ClockPeriod::new(low, high, window));
             }
         }
     }
@@ -119,11 +129,17 @@ impl ResultClocks {
 
     /// The largest difference between two of the measured clocks and the reference clock.
     fn measure_spread(&self) -> Micros {
-        let periods = self.offsets.values().flat_map(|clock| &clock.periods);
-        let (low, high) = periods.fold((0, 0), |(low, high), period| {
-            (period.low.min(low), period.high.max(high))
-        });
+        let (low, high) = self.find_offset_range(Window::ALL);
         high.saturating_sub(low)
+    }
+
+    /// The least and the greatest offset within `window`, with the 0 of the reference clock.
+    fn find_offset_range(&self, window: Window) -> (Micros, Micros) {
+        let periods = self.offsets.values().flat_map(|clock| &clock.periods);
+        let periods = periods.filter(|period| period.window.overlaps(window));
+        periods.fold((0, 0), |(low, high), period| {
+            (period.low.min(low), period.high.max(high))
+        })
     }
 }
 

@@ -231,3 +231,43 @@ fn a_file_with_the_same_banner_and_another_first_time_hides_no_loss() {
     fleet.run_round();
     assert!(fleet.get_lost_window().is_some());
 }
+
+#[test]
+fn later_occupant_of_a_name_gets_only_the_groups() {
+    for is_unlisted in [false, true] {
+        let mut fleet = Fleet::new(2);
+        fleet.add_file(0);
+        let (groups, now) = (Bytes::from_static(b"groups"), fleet.now);
+        fleet.nodes[0].set_files(&fleet.files, &[], groups.clone(), now);
+        let update = LogRecordUpdate {
+            record: fleet.nodes[0].own_record.clone(),
+            ..fleet.nodes[0].build_update("1", now)
+        };
+        let keeper = &mut fleet.nodes[1];
+        keeper.answer_update(("0", Some(1)), update);
+        keeper.retain_nodes(|_| !is_unlisted);
+        let mut occupant = LogRecords::new("0", &[], now + HOUR);
+        let reply = keeper.answer_update(("0", Some(2)), occupant.build_update("1", now + HOUR));
+        assert_eq!(occupant.accept_reply("1", reply, now + HOUR), Some(groups));
+        assert_eq!(occupant.list_lost_windows(), []);
+    }
+}
+
+#[test]
+fn store_without_a_state_gets_only_the_groups_of_a_known_record() {
+    let mut fleet = Fleet::new(2);
+    fleet.add_file(0);
+    (0..3).for_each(|_| fleet.run_round());
+    let groups = Bytes::from_static(b"groups");
+    let (_, record) = fleet.nodes[1].records.kept_records.get_mut("0").unwrap();
+    record.group_backup = groups.clone();
+    for needs_groups in [false, true] {
+        fleet.restart(0, true);
+        fleet.nodes[0].needs_groups = needs_groups;
+        let update = fleet.nodes[0].build_update("1", fleet.now);
+        let reply = fleet.nodes[1].answer_update(("0", None), update);
+        let returned = fleet.nodes[0].accept_reply("1", reply, fleet.now);
+        assert_eq!(returned, needs_groups.then(|| groups.clone()));
+        assert_eq!(fleet.get_lost_window(), None);
+    }
+}
