@@ -59,6 +59,8 @@ Other logs on 100 agents, in three alternating pairs with other seeds, and three
 
 The key comes from the coordinator, not from the query's secret. The client chooses that secret, so a revoked user could have subscribed before the roster was confirmed.
 
+**A wrong guess** was that every failure costs at most 100 ms. On a slow link, deliveries and hedges caused each other: see [bug 2521](../bugs/bug-2521-deliveries-congest-a-slow-link.md).
+
 A new command-line process pays for 16 handshakes: 9 ms of CPU, also if nothing matches. Its flagship took 177 ms instead of 188, as medians of 16 alternating runs. A relay takes about 0.5 ms more.
 
 Sending the reference without the acknowledgement, as a planted error, fails the simulation's test of a missing acknowledgement. Its seeded test still had right answers, presumably since a client that lacks a delivery turns to another coordinator.

@@ -3,7 +3,7 @@
 use super::ClientState;
 use super::inventory::{add_unlisted_pool_nodes, has_unlisted_nodes, mark_message};
 use super::received_lines::{PageLines, ReceivedLines};
-use super::subscriptions::subscribe_to_relays;
+use super::subscriptions::{SubscriptionState, are_subscriptions_suspended, subscribe_to_relays};
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
@@ -19,6 +19,7 @@ use insitu_protocol::{
 use insitu_trust::{Inventory, is_roster_serial};
 use parking_lot::Mutex;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -67,6 +68,7 @@ struct Connection {
     lines: Arc<Mutex<ReceivedLines>>,
     /// Ends the subscriptions to relays.
     subscriptions: Option<DropGuard>,
+    subscription_state: Arc<SubscriptionState>,
     coverage: CoverageCodec,
     /// The coordinator's inventory lacks some of the client's nodes.
     has_unlisted_nodes: bool,
@@ -80,6 +82,7 @@ pub(super) fn start_attempt(
     coordinator_index: usize,
     hello: Hello,
     interrupt: CancellationToken,
+    subscription_state: Arc<SubscriptionState>,
 ) -> BoxStream<'static, Signal<Event>> {
     let dialer = client.clone();
     let connect = async move {
@@ -93,6 +96,7 @@ pub(super) fn start_attempt(
             let connection = Connection {
                 lines: Arc::new(Mutex::new(ReceivedLines::new(client.runtime.clone()))),
                 subscriptions: None,
+                subscription_state: subscription_state.clone(),
                 coordinator_index,
                 connected: Instant::now(),
                 coverage: CoverageCodec::default(),
@@ -212,8 +216,16 @@ impl Connection {
         if self.connected.elapsed() <= MAX_DELIVERY_ROUND_TRIP {
             near_coordinators.insert(self.coordinator_index);
         }
-        if near_coordinators.contains(&self.coordinator_index) {
-            self.subscriptions = Some(subscribe_to_relays(&self.client, offer, self.lines.clone()));
+        if near_coordinators.contains(&self.coordinator_index)
+            && !are_subscriptions_suspended(&self.client)
+            && !self.subscription_state.has_subscribed.swap(true, Relaxed)
+        {
+            self.subscriptions = Some(subscribe_to_relays(
+                &self.client,
+                offer,
+                self.lines.clone(),
+                self.subscription_state.clone(),
+            ));
         }
     }
 

@@ -7,6 +7,7 @@ mod outage;
 
 use super::attempt::{Event, start_attempt};
 use super::records::{BufferedRecords, ReturnedRecords};
+use super::subscriptions::{SubscriptionState, are_subscriptions_suspended};
 use super::timelines::build_traces;
 use super::versions::describe_other_versions;
 use super::{ClientError, ClientState};
@@ -30,6 +31,7 @@ use insitu_trust::REQUEST_LIFETIME;
 use insitu_trust::{QuerySecret, Signer};
 use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -53,6 +55,9 @@ const CANDIDATES_BEFORE_RETRY: usize = 3;
 /// After the query's timeout, the client fails once this many polls have been answered without a part of the result.
 /// That takes about 20 s. A count stands still while the client is suspended or its output is blocked.
 const MAX_OVERDUE_HEARTBEATS: u32 = 200;
+/// The range of [`Failover::hedge_backoff`], which is also at most a quarter of the query's timeout.
+const MIN_HEDGE_BACKOFF: Duration = Duration::from_secs(2);
+const MAX_HEDGE_BACKOFF: Duration = Duration::from_secs(8);
 
 type BatchSender = mpsc::Sender<Result<Vec<Record>, ClientError>>;
 
@@ -73,6 +78,9 @@ pub(super) struct Failover {
     decline_count: usize,
     /// The query has started again for another roster. Coordinators then confirm theirs first.
     has_repeated: bool,
+    subscription_state: Arc<SubscriptionState>,
+    /// The least silence before the next hedge, if the link may be congested. See [`Self::increase_hedge_backoff`].
+    hedge_backoff: Duration,
     file_owners: Vec<FileOwner>,
     sharing_restart_count: usize,
     overdue_heartbeat_count: u32,
@@ -124,6 +132,8 @@ impl Failover {
             rejection_count: 0,
             decline_count: 0,
             has_repeated: false,
+            subscription_state: Arc::default(),
+            hedge_backoff: Duration::ZERO,
             file_owners: Vec::new(),
             sharing_restart_count: 0,
             overdue_heartbeat_count: 0,
@@ -192,6 +202,19 @@ impl Failover {
             self.overdue_heartbeat_count = 0;
         }
         self.idle_heartbeat_count = 0;
+        // An attempt that ends with one of these sends no page.
+        if let Event::Rejected(_)
+        | Event::Outdated(_)
+        | Event::Saturated
+        | Event::RosterChanged
+        | Event::Failed(_) = event
+            && !matches!(
+                self.race.attempts[index].key.phase,
+                Phase::Connecting { .. }
+            )
+        {
+            self.hedge_backoff = Duration::ZERO;
+        }
         match event {
             Event::Part => _ = self.accept_sign_of_life(index),
             Event::PrecedingMatches(matches) => {
@@ -313,9 +336,31 @@ impl Failover {
         Err(ClientError::Failed(self.describe_error(index, cause)))
     }
 
+    fn is_hedge_due(&self) -> bool {
+        let may_be_congested = || {
+            self.subscription_state.has_delivery_started.load(Relaxed)
+                || are_subscriptions_suspended(&self.client)
+        };
+        self.race.is_hedge_due()
+            && ((self.race.attempts.iter()).all(|attempt| attempt.silence >= self.hedge_backoff)
+                || !may_be_congested())
+    }
+
+    /// Call it when an attempt gets the query. On a slow link, a running attempt is silent behind its relays' deliveries, and
+    /// then behind the page of each hedge. Without a backoff, those pages would cause hedges faster than the link carries them.
+    fn increase_hedge_backoff(&mut self) {
+        let is_hedge =
+            (self.race.attempts.iter()).any(|attempt| matches!(attempt.key.phase, Phase::Running));
+        if is_hedge {
+            self.hedge_backoff = (4 * self.hedge_backoff)
+                .clamp(MIN_HEDGE_BACKOFF, MAX_HEDGE_BACKOFF)
+                .min(to_duration(self.request.options.timeout) / 4);
+        }
+    }
+
     /// Starts another attempt if all running ones are silent.
     fn hedge_silent_attempts(&mut self) -> Result<(), ClientError> {
-        while (self.dial_count > 0 || self.race.is_hedge_due())
+        while (self.dial_count > 0 || self.is_hedge_due())
             && self.race.attempts.len() < MAX_CONCURRENT_ATTEMPTS
             && let Some(coordinator_index) = self.candidates.pop_front()
         {
@@ -325,6 +370,7 @@ impl Failover {
                 coordinator_index,
                 self.build_hello(coordinator_index),
                 self.interrupt.clone(),
+                self.subscription_state.clone(),
             );
             let attempt = Attempt {
                 coordinator_index,
@@ -447,6 +493,7 @@ impl Failover {
 
     /// Only the first of several connections gets the query.
     fn accept_connection(&mut self, index: usize) {
+        self.increase_hedge_backoff();
         let attempt = &mut self.race.attempts[index];
         self.client
             .preferences

@@ -31,6 +31,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 /// Keeps its connections open, and fails over between coordinators.
@@ -52,6 +53,8 @@ struct ClientState {
     response_time: Mutex<Duration>,
     /// The indexes of the coordinators that have answered within [`insitu_protocol::timeouts::MAX_DELIVERY_ROUND_TRIP`].
     near_coordinators: Mutex<BTreeSet<usize>>,
+    /// No query subscribes to relays before this time, since their deliveries were late.
+    subscription_resume_time: Mutex<Option<Instant>>,
     inventory: Option<PinnedInventory>,
     saved_scope: OnceLock<Arc<SavedScope>>,
 }
@@ -125,6 +128,7 @@ impl Client {
             preferences,
             response_time: Mutex::default(),
             near_coordinators: Mutex::default(),
+            subscription_resume_time: Mutex::default(),
             inventory: None,
             saved_scope: OnceLock::new(),
         });
@@ -287,6 +291,7 @@ impl ClientState {
             preferences,
             response_time: Mutex::new(*self.response_time.lock()),
             near_coordinators: Mutex::default(),
+            subscription_resume_time: Mutex::new(*self.subscription_resume_time.lock()),
             saved_scope: self.saved_scope.clone(),
             inventory: Some(PinnedInventory {
                 store,

@@ -1,11 +1,12 @@
 //! The lines that relays send directly to the client.
 
 use crate::fleet::*;
-use crate::network::{CLIENT, LinkFault};
+use crate::network::{CLIENT, LinkFault, SlowHost};
 use crate::prefetch::run_beside_faults;
 use crate::random_faults::{choose, run_seeds_of};
 use crate::revisions::{read_revisions, run_with_revisions, with_revisions};
 use futures::future::{join, join_all};
+use insitu_client::Client;
 use insitu_cluster::Limits;
 use insitu_model::coverage::Round;
 use insitu_model::record::Status;
@@ -15,6 +16,7 @@ use insitu_protocol::{Hello, ToClient, Wire, decode};
 use insitu_transport::{Network, Peer};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -102,6 +104,94 @@ fn far_client_dials_only_its_coordinator() {
         fleet.switch.state.lock().far_channel_count = 0;
         read_revisions(&fleet, &request, client.run(request.clone())).await;
         assert_eq!(fleet.switch.state.lock().far_channel_count, 1);
+    });
+}
+
+fn list_subscription_keys(fleet: &Fleet) -> BTreeSet<u64> {
+    let switch = fleet.switch.state.lock();
+    let keys = (switch.client_requests.iter().flatten()).filter_map(|bytes| match decode(bytes) {
+        Ok(Hello::Subscription { key }) => Some(key),
+        _ => None,
+    });
+    keys.collect()
+}
+
+/// Runs a flagship on `client`, calls `inject_fault` once it has subscribed, and counts its attempts that subscribe.
+async fn count_subscribed_attempts(
+    fleet: &Fleet,
+    client: &Client,
+    inject_fault: impl FnOnce(),
+) -> usize {
+    fleet.switch.state.lock().client_requests = Some(Vec::new());
+    let wait_for_subscription = timeout(Duration::from_secs(1), async {
+        while list_subscription_keys(fleet).is_empty() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        inject_fault();
+    });
+    let request = build_flagship();
+    let revisions = read_revisions(fleet, &request, client.run(request.clone()));
+    let (revisions, _) = join(revisions, wait_for_subscription).await;
+    assert_eq!(revisions.last().unwrap().summary.status, Status::Complete);
+    list_subscription_keys(fleet).len()
+}
+
+#[test]
+fn hedged_attempt_does_not_subscribe_again() {
+    simulate(async {
+        let fleet = start_fleet(1).await;
+        let client = fleet.create_client("alice", 0..NODE_COUNT);
+        let fault = Some(LinkFault::DropMessages);
+        let cut_coordinator = || fleet.switch.set_link_fault(0, CLIENT, fault);
+        assert_eq!(
+            count_subscribed_attempts(&fleet, &client, cut_coordinator).await,
+            1
+        );
+    });
+}
+
+#[test]
+fn hedges_back_off_while_the_client_s_link_is_congested() {
+    simulate(async {
+        let fleet = start_fleet(1).await;
+        let client = fleet.create_client("alice", [0].into_iter().chain((1..NODE_COUNT).rev()));
+        // Only the deliveries arrive in time.
+        let delay_messages_to_client = || {
+            fleet.switch.state.lock().get_extra_latency = |from, to| {
+                Duration::from_secs(if to == CLIENT && !RELAYS.contains(&from) {
+                    2
+                } else {
+                    0
+                })
+            };
+        };
+        count_subscribed_attempts(&fleet, &client, delay_messages_to_client).await;
+        let switch = fleet.switch.state.lock();
+        let attempt_count = (switch.client_requests.iter().flatten())
+            .filter(|bytes| matches!(decode(bytes), Ok(Hello::Query { signed_query, .. }) if !signed_query.is_empty()))
+            .count();
+        assert!((2..=3).contains(&attempt_count), "{attempt_count}");
+    });
+}
+
+#[test]
+fn late_deliveries_suspend_subscriptions() {
+    simulate(async {
+        let fleet = start_fleet(1).await;
+        let client = fleet.create_client("alice", 0..NODE_COUNT);
+        assert_eq!(count_subscribed_attempts(&fleet, &client, || ()).await, 1);
+        let slow_down_client = || {
+            let host = SlowHost::new(Duration::from_millis(8));
+            fleet.switch.state.lock().slow_hosts.insert(CLIENT, host);
+        };
+        assert_eq!(
+            count_subscribed_attempts(&fleet, &client, slow_down_client).await,
+            1
+        );
+        fleet.switch.state.lock().slow_hosts.clear();
+        assert_eq!(count_subscribed_attempts(&fleet, &client, || ()).await, 0);
+        sleep(Duration::from_secs(300)).await;
+        assert_eq!(count_subscribed_attempts(&fleet, &client, || ()).await, 1);
     });
 }
 

@@ -39,6 +39,8 @@ pub struct SwitchState {
     link_faults: BTreeMap<(usize, usize), LinkFault>,
     /// While it is present, each message to a client is added.
     pub client_messages: Option<Vec<Bytes>>,
+    /// The same for each message from a client.
+    pub client_requests: Option<Vec<Bytes>>,
     /// The rate of each channel between agents, if it is limited.
     pub bytes_per_ms: Option<u64>,
     /// If present, an agent's channel to a node that is cut off fails after this long, as a TCP connection does.
@@ -136,6 +138,7 @@ impl Switch {
             far_channel_count: 0,
             link_faults: BTreeMap::new(),
             client_messages: None,
+            client_requests: None,
             bytes_per_ms: None,
             connection_timeout: None,
             connection_attempt_count: 0,
@@ -294,6 +297,9 @@ impl Pipe {
         }
         if let (CLIENT, Some(messages)) = (self.route.1, &mut switch.client_messages) {
             messages.extend(message.clone());
+        }
+        if let (CLIENT, Some(requests)) = (self.route.0, &mut switch.client_requests) {
+            requests.extend(message.clone());
         }
         let mut state = self.state.lock();
         state.queued_bytes += length;
