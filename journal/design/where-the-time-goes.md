@@ -215,10 +215,56 @@ One machine has neither a core for each coordinator nor the cost of packets, and
 2. What runs on a coordinator and in the client during the bursts of slow queries?
 3. Which nodes and functions take the time of the three queries of S6?
 
+## 128 servers, 4676bf49
+
+The run cost 85 core-hours, and **two thirds of it were lost to my mistakes.** A shell function overwrote the schedule's loop variable, so the servers skipped stages. An update of files then waited five minutes for the
+capped disks. The flooded node's logs grew with each stage, and its agent of 7a553fae did not start. So only the first stage is a clean run, and question 1 went to the next cluster.
+
+That stage had 260 queries and no rotation: 239, 454 and 996 ms at p50, p90 and p99. On idle hosts, 100 queries took 99 ms at p50.
+
+| Phase | Half finished | 90% | The last | Computing | Waiting for a core | Other wait on the node | Sending and transit | Finished, waiting for others | Why the last was last, mean ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Count, 121 nodes | 23 / 64 | 33 / 103 | 65 / 252 | 5% | 4% | 5% | 57% | 30% | Transit 45, the run queue 13. Two in five were payment hosts |
+| Links, 29 nodes | 18 / 73 | 40 / 107 | 53 / 172 | 2% | 4% | 2% | 49% | 44% | Transit 34, the run queue 14. Mostly the saturated checkout host |
+
+**My guess about the bursts was half wrong.** The timeouts caused none here. Of the 26 slowest queries, 22 waited last for a paused node, nearly all just after the payment host had resumed, for 300 ms in up to three rounds.
+The spoiled stages showed a second cause: a flooded node that finished no count and was not classed as slow. [old-work-behind-new-queries.md](old-work-behind-new-queries.md) has both.
+
+**In the broad queries no machine was busy.** During the 13 s of `{service:gateway}`, a gateway computed for 3.5 s and a host with pairs for 2.5. The link rounds ran twice, which 7a553fae did not do.
+For `>`, the payment and checkout hosts waited for single reads of a cold disk. [broad-links.md](broad-links.md) and [span-query-speed.md](span-query-speed.md) follow those.
+
 ## The question for the second cluster of 128
 
 What do the changes of this round gain on real machines, against 7a553fae and against the bug fixes alone? The three builds alternate, three times each.
 The local fleets count bytes and CPU time, but their wall times are bound by the cores that they share.
+
+## 128 servers, three builds
+
+The builds took turns on the same machines and logs, with equal seeds in each turn (92 core-hours). Each ran with its own client and benchmark, 30 s after a restart of all agents: 100 flagships on idle hosts,
+the broad queries, and 95 s of the incident, without a rotation. "Speed work" is d06c0eb9 with the commit that f92add81 has, so it lacks the later fixes. No flagship was wrong or refused.
+
+| Three runs each | 7a553fae | Bug fixes, 4676bf49 | Speed work |
+| --- | --- | --- | --- |
+| Incident, p50 in ms | 241, 258, 287 | 253, 278, 265 | 222, 242, 228 |
+| p90 | 434, 519, 528 | 453, 489, 469 | 323, 347, 342 |
+| p99 | 796, 864, 950 | 746, 874, 922 | 619, 490, 457 |
+| The slowest | 840, 879, 962 | 1,043, 1,238, 1,070 | **2,383**, 492, 569 |
+| Of all 577: p99; queries over 500 ms | 840; 57 | 837; 53 | 492; 5 |
+| Final answers right within 30 s | 21, 0, 14 | 0, 0, 0 | 19, 19, 21 |
+| Idle hosts, p50 | 107, 105, 151 | 100, 124, 119 | 88, 146, 127 |
+| Idle hosts, MB in all | 3.6 to 3.9 | 3.5 to 3.8 | 2.5 to 2.7 |
+| `{tenant:t-3}`, s | 10.7, 5.0, 6.1 | 6.2, 8.6, truncated | 1.5, 2.3, 1.9 |
+| Its MB | 799 to 1,173 | 959 to 1,410 | 117 to 198 |
+| `{service:gateway} -n 0`, s | 9.5, 10.0, 9.8 | 13.3, 13.8, 15.1 | 9.7, 6.6, 7.2 |
+| Its MB | 1,061 to 1,356 | 1,968 to 2,344 | 395 to 443 |
+| `>`, s | 15.7, and two runs over 16 | Three runs over 13, which I ended | 7.6, 7.5, 7.4 |
+
+- **The bug fixes cost the flagship nothing measurable,** and the broad linked step a third of its time and nearly as many bytes again.
+- **The tail after a resumed host is gone, and the idle median did not move,** although the coordinator receives under half the bytes. So the [deliveries](line-delivery.md) have no shown gain in time at this size and load.
+  The run does not separate the changes, and the new benchmark delays its own queries less.
+- The query of 2,383 ms lacked one slow but healthy machine at first. The pass that added it took 1.5 s for its fetch, and I did not find out why.
+- Final answers say little here. One of two checkout hosts has the slow disk, and the faults ended 18 s after the load.
+- Sending all links in place of offers took 5.2 s and 790 MB, against 6.0 s and 397 MB right after it (one run each). So offers save bytes and no time. In a traced run, one slow machine delayed their three rounds by 2.4 s.
 
 ## The questions for the full size
 
