@@ -230,16 +230,10 @@ fn a_trace_has_the_events_of_a_journal_and_of_a_plain_file() {
 }
 
 /// Bug 1701. journald reads its sockets in turn, so each failure can precede its retry in the file.
-#[test]
-fn file_position_orders_only_the_entries_of_one_socket() {
-    const TRACE_COUNT: u64 = 30;
-    let _machine = share_machine();
-    let logs = tempfile::tempdir().unwrap();
-    let Some(journald) = start_journald(logs.path(), "") else {
-        return;
-    };
+/// Writes the datagrams of each trace, and then its lines on stdout.
+fn write_traces_to_two_sockets(journald: &Journald, trace_count: u64) {
     let mut output = journald.open_output("checkout").unwrap();
-    for number in 1..=TRACE_COUNT {
+    for number in 1..=trace_count {
         let trace = format!("trace_id={number:08x}5e41aa07c3d94b1f8e6a2c70");
         for word in ["item", "item", "item", "item", "charging", "retry"] {
             let message = format!("{word} {trace}");
@@ -249,6 +243,37 @@ fn file_position_orders_only_the_entries_of_one_socket() {
         output.write_all(text.as_bytes()).unwrap();
     }
     journald.run_action("--sync").unwrap();
+}
+
+/// Whether the journal dates a `failed` line before the `retry` that preceded it. journald reads its clock before
+/// it reads a socket, and a line can arrive between them (bug 2481).
+fn has_line_dated_before_its_write(journald: &Journald) -> bool {
+    let entries = run_journalctl(&journald.get_directory()).unwrap();
+    let list_times = |prefix: &str, field: &str| -> Vec<u64> {
+        (entries.iter())
+            .filter(|entry| entry["MESSAGE"].as_str().unwrap().starts_with(prefix))
+            .map(|entry| entry[field].as_str().unwrap().parse().unwrap())
+            .collect()
+    };
+    let retry_times = list_times("retry", "_SOURCE_REALTIME_TIMESTAMP");
+    let failure_times = list_times("ERROR failed", "__REALTIME_TIMESTAMP");
+    (retry_times.iter().zip(&failure_times)).any(|(retry, failure)| failure <= retry)
+}
+
+#[test]
+fn file_position_orders_only_the_entries_of_one_socket() {
+    const TRACE_COUNT: u64 = 30;
+    let _machine = share_machine();
+    let (logs, _journald) = loop {
+        let logs = tempfile::tempdir().unwrap();
+        let Some(journald) = start_journald(logs.path(), "") else {
+            return;
+        };
+        write_traces_to_two_sockets(&journald, TRACE_COUNT);
+        if !has_line_dated_before_its_write(&journald) {
+            break (logs, journald);
+        }
+    };
     let cluster = start_cluster(logs.path());
     for _ in ["scanned or indexed", "indexed"] {
         // A ranking evaluates the pattern on outlines.
