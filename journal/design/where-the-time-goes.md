@@ -270,3 +270,48 @@ the broad queries, and 95 s of the incident, without a rotation. "Speed work" is
 
 On 1,000 machines, or the most that are available: what are the incident's p99 and its longest phase with the merged changes, and what does a step with millions of linked IDs (S5) take?
 128 machines have a quarter to an eighth of the late hosts in each round, and of the IDs.
+
+## 499 servers, d794cde3
+
+A cluster of 1,000 was refused again. The run cost 222 core-hours, with the comparison below. The build has all the speed work, and lacks the later fixes of bugs 2521, 2541 to 2544 and 2561 to 2565.
+
+**The target is missed: 311, 700 and 2,130 ms at p50, p90 and p99, and 2,776 at most.** That is 3.3 and 22 times the limit. Every query had a useful answer, and none was refused or wrong.
+392 of 500 final answers were right within 30 s, and no agent exceeded 202 MB. The machines lost 3% of their time to the hypervisor at the median, and three of them 21 to 25%.
+
+| Phase | Half finished | 90% | The last | Computing | Waiting for a core | Disk | Other wait on the node | Sending and transit | Finished, waiting for others | Why the last was last, mean ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Client to coordinator | | | 3 / 24 | | | | | | | |
+| Count, 495 nodes | 32 / 78 | 43 / 95 | 97 / 274 | 4% | 4% | 0% | 4% | 62% | 26% | A slower machine: transit 58, the run queue 30. Seven in ten had no role |
+| Semi-join, 6 nodes | 23 / 62 | 37 / 102 | 37 / 102 | 1% | 3% | 0% | 6% | 49% | 41% | Transit, 31 |
+| Links, after the join | 2 / 156 | 13 / 188 | 21 / 197 | 1% | 3% | 0% | 2% | 49% | 44% | Transit 20, the run queue 8 |
+| Lines of the other nodes, after the links | 5 / 152 | 8 / 168 | 20 / 168 | 1% | 4% | 0% | 0% | 46% | 48% | Transit 15, the run queue 14 |
+| Lines of the gateways | 9 / 63 | 19 / 63 | 25 / 97 | 3% | 2% | 0% | 3% | 50% | 42% | Transit, 18 |
+| Between the rounds, on the coordinator | | | 17 / 294 | | | | | | | |
+| The last of those rounds to the useful answer | | | 24 / 1,548 | | | | | | | Further passes, for one machine |
+
+**The tail is one machine.** `rate-limiter-4` had no injected fault, and lost 21% of its time to the hypervisor. Of the 111 first revisions that lacked a healthy node, 103 lacked it, and so did each of the 16 slowest queries.
+Its counts took 12 to 28 ms of CPU, against 1.8 on average. From 60 s on, when the scans started again and the first waiting queries reached their timeout, its calls took 0.1 to 14 s, mostly in the run queue.
+It reported `slow` for its budget 34 times, and never for a backlog. Had it counted as sick, the times would be 274, 451 and 686 ms, which is no result: the workload calls it healthy.
+
+**7a553fae then ran the first 120 s on the same machines,** with the same seed, after the rotation and with its indexes just built. One run each cannot show a gain or a loss.
+
+| The first 240 queries | p50 | p90 | p99 | Slowest | The healthy node that first revisions lacked most |
+| --- | --- | --- | --- | --- | --- |
+| d794cde3 | 314 | 1,092 | 2,207 | 2,776 | `rate-limiter-4`, in 64 |
+| 7a553fae | 303 | 528 | 1,718 | 5,865 | `checkout-3`, in 11 |
+
+`rate-limiter-4` was not among the late nodes of the second run, and I did not fetch its stolen time. So it is open whether the machine had recovered, or the new build treats such a machine worse.
+
+On idle hosts, 100 queries took 132 ms at p50 and 314 at p99, and 0.8 MB reached the busiest agent.
+
+**S5.** Three `{tenant:t-3}`, with 1.3 million traces, had their first page after 0.3 to 0.5 s, and their count after 7.9 to 10.2 s and 1.4 to 1.9 GB, with 20 MB into one agent.
+Each had the right count after 5.4 to 7.7 s, in a revision that lacked one node. Adding that node repeated the whole join, for 2 s and 0.5 GB each time.
+Two queries of 7a553fae reached a timeout of 14 s after 6.4 and 7 GB, but one node may still have been indexing.
+The three estimates were 4% too high, which is 2.9 standard deviations and outside their interval. They share one sample. That of another tenant was 0.2% from its count, so I take it for chance, unproven.
+
+**What stands in the way, worst first:**
+
+1. **Among 499 machines, some healthy one is several times slower,** and the useful answer needs it. On such a host the calls of waiting queries and of scans still delay new ones, as in bug 1423. Its load needs a cap, or its calls less CPU time.
+2. **The count waits for its last node:** 90% have answered after 43 ms, and the last after 97. Nodes compute for 4% of that time.
+3. **A broad join is a chain of rounds that each wait for the slowest machine,** and a late node repeats all of it. Fewer bytes hardly shortened it. The owners would have to keep their partitions for a late sender.
+4. **`>` reads its spans from the logs,** 6.4 GB for 87,000 traces, in four rounds. Span IDs in the index are computed in [span-query-speed.md](span-query-speed.md), and not built.
