@@ -141,3 +141,14 @@ Another model, which had written none of these changes, read those after 4676bf4
 | 2206, session-end.test.js, loki-labels.test.js, .ci/run | Stricter. The known issue 2222 now expects 1 event, which is the right answer |
 | `get_input_bytes`, `--regrown`, `--nodes`, `--levels` | No effect on the existing scripts |
 | write_history.rs | As strict, except for the intended exact time of a listing's last event (2341). No case had a modification time that is not a write (2507) |
+
+## The tests that changed with the last fixes of the speed work
+
+A model that did not write them read these, and ran nothing.
+
+| Test | Verdict |
+| --- | --- |
+| 1701's, which writes its journal again on the trigger of 2481 | As strict. The retry depends only on `journalctl`. It got a limit of 10 attempts, and no longer discards equal times |
+| 2521 | **Weaker than the tester's.** With `varies: latency` a recurrence is only printed, and the simulations have no saturated link. Its slowest query took 50 s of the 70 allowed, so it needs a check of the bytes instead. Open |
+| 1776 | Narrower on purpose, by the fix of 2501. Its second assertion compares with the parser's own output |
+| 2041, 2207, 2311 | Stricter |

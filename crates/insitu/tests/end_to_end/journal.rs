@@ -257,14 +257,17 @@ fn has_line_dated_before_its_write(journald: &Journald) -> bool {
     };
     let retry_times = list_times("retry", "_SOURCE_REALTIME_TIMESTAMP");
     let failure_times = list_times("ERROR failed", "__REALTIME_TIMESTAMP");
-    (retry_times.iter().zip(&failure_times)).any(|(retry, failure)| failure <= retry)
+    (retry_times.iter().zip(&failure_times)).any(|(retry, failure)| failure < retry)
 }
 
 #[test]
 fn file_position_orders_only_the_entries_of_one_socket() {
     const TRACE_COUNT: u64 = 30;
     let _machine = share_machine();
+    let mut attempt_count = 0;
     let (logs, _journald) = loop {
+        attempt_count += 1;
+        assert!(attempt_count <= 10, "each journal has bug 2481's trigger");
         let logs = tempfile::tempdir().unwrap();
         let Some(journald) = start_journald(logs.path(), "") else {
             return;
