@@ -5,5 +5,4 @@
 - **Cause.** The fix of 2341 took the modification time as exact for a listing's last event.
 - **Fix.** It is exact only for the last line, and not in a copy. An event of several lines is backdated like any other, and the checks of a late node bound its first line.
 - **Cost.** Such an event can be dated up to 500 ms early, as before that fix. A late node reads one more event for each grown file. The bounds for `then` stay those of the last line, so that a `panic:` keeps its exact time.
-- **Left.** `touch` has the effect of the copy (2453). The access time does not tell it from a write that `tail -f` reads at once.
 - **Tests.** Three tests in `late_lines`, and the script of 2507.

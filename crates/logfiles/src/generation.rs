@@ -122,6 +122,11 @@ impl Generation {
         self.fingerprint.stamp.changed.div_euclid(1000)
     }
 
+    /// Whether `touch` may have set the modification time after the last write.
+    pub fn may_be_touched(&self) -> bool {
+        self.fingerprint.stamp.has_equal_times
+    }
+
     /// When the file was created, in microseconds since the Unix epoch, if its file system records that.
     pub fn get_birth_time(&self) -> Option<i64> {
         (self.fingerprint.stamp.born).map(|time| time.div_euclid(1000))

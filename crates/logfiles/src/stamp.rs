@@ -30,6 +30,9 @@ pub struct Stamp {
     /// `None` if the file system does not record it, and in a stamp from the state file.
     #[serde(skip)]
     pub born: Option<i64>,
+    /// The access, modification and change times are equal, as `touch` leaves them. So does a write that is read at once.
+    #[serde(skip)]
+    pub has_equal_times: bool,
 }
 
 /// A new file has a new change time, so the birth time adds nothing.
@@ -60,12 +63,15 @@ impl From<Statx> for Stamp {
     fn from(stat: Statx) -> Stamp {
         let has_birth_time =
             stat.stx_mask & StatxFlags::BTIME.bits() != 0 && stat.stx_btime.tv_sec > 0;
+        let times = [stat.stx_atime, stat.stx_mtime, stat.stx_ctime];
+        let [accessed, modified, changed] = times.map(|it| to_nanos(it.tv_sec, it.tv_nsec.into()));
         let stamp = Stamp {
             device: makedev(stat.stx_dev_major, stat.stx_dev_minor),
             inode: stat.stx_ino,
             size: stat.stx_size,
-            modified: to_nanos(stat.stx_mtime.tv_sec, stat.stx_mtime.tv_nsec.into()),
-            changed: to_nanos(stat.stx_ctime.tv_sec, stat.stx_ctime.tv_nsec.into()),
+            modified,
+            changed,
+            has_equal_times: accessed == modified && modified == changed,
             is_regular_file: FileType::from_raw_mode(stat.stx_mode.into()).is_file(),
             born: has_birth_time
                 .then(|| to_nanos(stat.stx_btime.tv_sec, stat.stx_btime.tv_nsec.into())),

@@ -155,10 +155,15 @@ impl NodeSnapshot {
             let text = reader.read_prefix(offset, length).ok()?;
             Some(find_first_line(offset..locator.frames.end, &text))
         };
+        let has_earlier_line = || {
+            locator.time == history.get_event_time(offset..offset)
+                && locator.frames.end >= history.get_listed_length(offset)
+                && read_first_line().is_none_or(may_precede)
+        };
+        let may_have_touch_time =
+            generation.may_be_touched() && locator.time == generation.modified;
         matches!(locator.resolution, Resolution::Undated(_))
-            && locator.time == history.get_event_time(offset..offset)
             && may_precede(offset..offset)
-            && locator.frames.end >= history.get_listed_length(offset)
-            && read_first_line().is_none_or(may_precede)
+            && (may_have_touch_time || has_earlier_line())
     }
 }

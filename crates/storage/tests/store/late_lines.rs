@@ -324,3 +324,23 @@ fn last_undated_line_of_a_later_copy_is_returned_or_is_a_gap() {
         assert_eq!(check_early_event(&*store, start), [true; 2], "{is_dated}");
     }
 }
+
+/// Bug 2453.
+#[test]
+fn last_undated_line_before_a_later_touch_is_returned_or_is_a_gap() {
+    for is_dated in [false, true] {
+        let logs = tempfile::tempdir().unwrap();
+        let first_text = |time| format_first_line(is_dated, time);
+        let list_writes = |_| vec![("early\n".into(), -1)];
+        let (store, start) = write_around_start(logs.path(), first_text, list_writes);
+        let mut touch = std::process::Command::new("touch");
+        assert!(
+            touch
+                .arg(logs.path().join("app.log"))
+                .status()
+                .unwrap()
+                .success()
+        );
+        assert_eq!(check_early_event(&*store, start), [true; 2], "{is_dated}");
+    }
+}
