@@ -593,8 +593,9 @@ impl<'a> Evaluator<'a> {
                 };
                 self.ignores_offsets = outer_ignores;
                 let absence = match negated {
-                    None if self.context.has_gaps => Outcome::UncoveredAbsence,
+                    // This reason comes first, since the coverage may not show it.
                     None if self.overlaps_deleted_time(events) => Outcome::DeletedLogAbsence,
+                    None if self.context.has_gaps => Outcome::UncoveredAbsence,
                     None if is_settled => Outcome::Absence,
                     None => Outcome::UnsettledAbsence,
                     Some(Outcome::Certain | Outcome::Absence) => return None,

@@ -1,7 +1,8 @@
 """2065. An absence alert fires falsely, without `InsituCoverage`, after a rebuild if no peer has the node's list.
 
 The peers still run 0.4.0. The command calls the absences `possible`, but has no caveat. The control upgrades all nodes.
-With --nodes (2263), the rule selects the two nodes that log its steps.
+With --nodes (2263), the rule selects the two nodes that log its steps. With --deletion (2263), another node loses a
+log that has ended a minute earlier.
 """
 
 # needs: previous-binary
@@ -25,6 +26,12 @@ def check_behaviour(is_control):
             cluster.binary = new_binary if is_control or node == "payment" else os.environ["INSITU_PREVIOUS_BINARY"]
             cluster.start_agent(node)
         cluster.binary = new_binary
+        if "--deletion" in sys.argv:
+            cluster.append_log("other", format_event(time.time() - 60, "done", service="gateway"), "job.log")
+            job_path = cluster.get_log_path("other", "job.log")
+            os.utime(job_path, (time.time() - 60,) * 2)
+            cluster.run_query("search", "done")
+            os.remove(job_path)
         time.sleep(2)
         for index in range(10):
             for node, message in [("gateway", "received"), ("payment", "completed")]:
