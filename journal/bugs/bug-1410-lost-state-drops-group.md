@@ -29,3 +29,25 @@ A tester, run by a model, broke it. It holds only for a fleet of one node, or on
 - **The last 45 s** (from reading). A ping to the keepers at each change of access would leave one round trip.
 - **The limits** (from reading). A list could state from which modification time it omits entries, so that only older files of unknown origin are in doubt.
 - **Not run.** A change of the grid while a node is down may leave it without any of its keepers as a peer.
+
+## Keepers down, the last 45 s and the limits
+
+- **Fix.** [Every peer keeps the list](../design/log-records.md#every-peer-keeps-a-copy), so any that answers returns the groups. A change of the files or their groups goes to the three keepers at once.
+  A node whose peers were all down at its start holds the first call of a returning one until it has that peer's pong. Content past the 512 and 64 entries has one hash of its first lines, and a file that starts with it needs those groups too.
+- **Cost.** 6 bytes for each such file. After a loss of state, a moved file past the limit is a gap for both groups, since the hash does not prove that it is that log.
+- **Tests.** `any_peer_that_answers_returns_the_record`, `backup_closes_a_moved_log_that_is_past_its_limit_and_no_other`, and `recorded/lost_state_drops_group_while_keepers_are_down.py`.
+
+## What is left
+
+Two parts have no fix. In each, the node has the same disk, config and replies in both histories.
+
+1. **No running peer has heard of the log.** History A: the node ran, `payments/cards.log` was moved to `archive/saved.log`, and the state was lost. History B: a first install on a host whose ungrouped source has an ordinary `archive/saved.log`.
+   In a fleet of one node, among peers of 0.4.0, and among peers that have all lost their state, no reply differs. The agent writes nothing to a log or beside it. Closing the file in A closes every archive of every new node in B.
+2. **The log is newer than the list.** A log that is created, listed, moved and loses its state within the 2 s before the list leaves is like one that no listing saw, which has no group even with the state.
+   Sending the list before any query may read the log would make each rotation wait for a peer.
+
+Three parts have a fix that was not built, so the bug stays open.
+
+- **A new node name.** Peers could return a departed node's groups to a node whose first list has one of its files. But that list leaves after the first pongs, a peer would hand one node's hashes to another on its word, and clones of one image have equal files.
+- **A call from a node that is no peer, while all peers are down,** or a node that cannot open a connection for 3 s. The caller could state that it has heard of an earlier state.
+- **An outdated copy.** A large list reaches the other peers minutes late, and content that has only its hash is not recognised on a volume that is mounted after the list has returned.

@@ -33,4 +33,22 @@ The files that the node lacks, or has shorter, are a `deleted` gap. A missing fi
 ## Costs and limits
 
 One listing and one small write every 30 s, and about 30 bytes for each file in three pings. Neither was measured on a fleet. The gap has no path or group, so no filter rules it out.
-A log that appears in the last 45 s is in no list. A fleet of one node has no peer, and an agent of 0.4.0 neither sends nor keeps a list.
+A fleet of one node has no peer, and an agent of 0.4.0 neither sends nor keeps a list.
+
+## Every peer keeps a copy
+
+With its three keepers down, a rebuilt node was `complete` and opened a moved log, although other peers answered (2087, 1410).
+
+| Option | Why not |
+| --- | --- |
+| The other peers keep one bit, and the node fails closed until a keeper answers | It gives a gap where a copy gives the answer. If the keepers never return, as in a pool, limited users lose the node's old files for good, or the rule needs a timeout that opens them |
+| More keepers for a small list | A large list still has three |
+| All copies in `log-records-v1` | That file is synced at each change of the node's own list. With 90 peers it could have 900 KB |
+
+So the peers that are no keepers get the list too, as often as 8 KiB/s for all of them allows, and store such copies in a second file at the same rate. Up to about 120 KB for all of them together, each regular ping has the newest list.
+A list of 10 KB reaches 90 peers every 2 minutes. The rule that dropped an outdated copy is gone, since every peer gets updates. A newer list of the same state replaces the files of one that has arrived first.
+
+A new or deleted file, or a change of groups, starts an update at once and pings the keepers (1964). Such updates take at most 2% of the time, and 10 KiB/s for each keeper.
+Each entry also has the hash of its last 1 KiB, which shows a restored file that has regrown (1968).
+
+A node holds the lists of all its peers in memory, and of its former peers while they are in the inventory. None of this was measured on a large fleet.

@@ -161,6 +161,16 @@ impl Cache {
         }
     }
 
+    /// Makes the last write to the state directory survive a power loss.
+    pub fn sync_state(&self) {
+        let directory = self.state_directory.iter();
+        for path in directory.flat_map(|it| [it.join(STATE_FILE_NAME), it.clone()]) {
+            if let Err(error) = fs::File::open(&path).and_then(|file| file.sync_all()) {
+                tracing::debug!(path = %path.display(), %error, "cannot sync the state");
+            }
+        }
+    }
+
     pub fn get_checkpoint_file(&self, fingerprint: &Fingerprint) -> Option<CheckpointFile> {
         (fingerprint.compression).filter(|it| it.allows_checkpoints())?;
         let key = fingerprint.get_archive_key();

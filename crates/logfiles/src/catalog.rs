@@ -267,13 +267,22 @@ impl Catalog {
 
     /// What [`Catalog::restore_groups`] needs to give the files of the last listing their groups without the state. It is
     /// empty if none needs a named group.
+    ///
+    /// It syncs the state first, so that no power loss leaves one that is older than a stored backup.
     pub fn encode_group_backup(&self) -> Vec<u8> {
         if !self.0.latest.lock().state.group_history.has_named_group() {
             return Vec::new();
         }
         let state = Latest::get_state(self.0.latest.lock());
+        self.0.save_new_groups();
+        self.0.cache.sync_state();
         let backup = GroupBackup::new(&state.group_history, list_identities(&state.streams));
         (backup.and_then(|it| postcard::to_vec(&it).ok())).unwrap_or_default()
+    }
+
+    /// It rises with each change of the access groups that [`Catalog::list`] has stored. It does not block.
+    pub fn get_access_version(&self) -> u64 {
+        self.0.saved_access_version.load(SeqCst)
     }
 
     /// Whether the catalog was opened without a record of any file, as after damage to its state file.

@@ -53,7 +53,7 @@ impl ContentMark {
         }
     }
 
-    pub(crate) fn get_hash(&self) -> u64 {
+    pub fn get_hash(&self) -> u64 {
         self.hash
     }
 }

@@ -104,6 +104,9 @@ pub struct FileCursor {
     pub modified: Micros,
     /// See [`crate::store::FileIdentity::identity`].
     pub identity: u64,
+    /// The identity that the file had with only its first line, if that is another.
+    #[serde(skip)]
+    pub first_line_identity: Option<u64>,
     pub path: String,
     pub stream_path: String,
     /// Of its events, as far as they are known.

@@ -59,6 +59,11 @@ pub trait LogStore: Send + Sync {
         Vec::new()
     }
 
+    /// It changes when a listing finds a new, deleted or cut file, or other access groups. It does not block.
+    fn count_file_changes(&self) -> u64 {
+        0
+    }
+
     /// Whether the store was opened without a record of its files, and so of their access groups. It does not block.
     fn needs_group_backup(&self) -> bool {
         false
@@ -254,6 +259,17 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
         Vec::new()
     }
 
+    /// Whether the file of `generation` has the [`SnapshotFile::length`] and [`SnapshotFile::end_hash`] of `end`, or has
+    /// grown from those. `None` without such a file.
+    fn has_file_end(&self, _generation: u64, _end: FileEnd) -> Option<bool> {
+        None
+    }
+
+    /// The offset after the last newline of the file of `generation`, if that is near its end.
+    fn find_last_line_end(&self, _generation: u64) -> Option<u64> {
+        None
+    }
+
     /// Whether the node is known to have events before or after `window`, without reading any.
     fn has_events_outside(&self, _window: Window) -> bool {
         false
@@ -391,6 +407,8 @@ pub struct SnapshotFile {
     pub stream_index: u32,
     /// Uncompressed. `None` for an archive that was never read to its end.
     pub length: Option<u64>,
+    /// Of the bytes just before `length`, for [`Snapshot::has_file_end`].
+    pub end_hash: Option<u64>,
     /// See [`GenerationBound::is_settled`].
     pub is_settled: bool,
     /// The times of its events, as far as they are known.

@@ -271,7 +271,7 @@ pub struct FileLength {
     pub generation: u64,
     /// `None` for an archive that was never read to its end.
     pub length: Option<u64>,
-    /// A last line without a newline is an event.
+    /// No line before `length` was still being written.
     pub is_settled: bool,
 }
 tag_struct!(FileLength {

@@ -42,13 +42,23 @@ pub struct RecordedFile {
     pub window: Window,
     /// Its first timestamp, if that is known.
     pub first_time: Option<Micros>,
+    /// Of the bytes just before `length`.
+    pub end_hash: Option<u64>,
 }
 tag_struct!(RecordedFile {
     1: generation,
     2: length,
     3: window,
     4: first_time,
+    5: end_hash,
 });
+
+impl RecordedFile {
+    /// Its `length` and its `end_hash`.
+    pub fn get_end(&self) -> Option<(u64, u64)> {
+        self.length.zip(self.end_hash)
+    }
+}
 
 /// A part of each ping.
 #[derive(Clone, Debug, Default)]
@@ -64,6 +74,8 @@ pub struct LogRecordUpdate {
     /// From the last record that the sender's state knew until the agent's start. A record of this time shows that the
     /// state was restored from a snapshot.
     pub unknown_window: Option<Window>,
+    /// The receiver is none of the few peers that get each version of the record.
+    pub is_secondary: bool,
 }
 tag_struct!(LogRecordUpdate {
     1: state_time,
@@ -71,6 +83,7 @@ tag_struct!(LogRecordUpdate {
     3: record_time,
     4: record,
     5: unknown_window,
+    6: is_secondary,
 });
 
 /// A part of each pong.

@@ -165,6 +165,26 @@ impl Snapshot for NodeSnapshot {
         self.deletions.list_files(&self.files)
     }
 
+    fn has_file_end(&self, generation: u64, end: insitu_model::store::FileEnd) -> Option<bool> {
+        let mut files = self.files.iter().map(|file| &file.content.generation);
+        let file = files.find(|file| file.id == generation)?;
+        Some(file.has_content_end(end, &|| self.work.report_progress()))
+    }
+
+    fn find_last_line_end(&self, generation: u64) -> Option<u64> {
+        const MAX_LINE_BYTES: u64 = 16 << 10;
+        let mut contents = self.files.iter().map(|file| &file.content);
+        let content = contents.find(|it| it.generation.id == generation)?;
+        let length = content.generation.length?;
+        let offset = (length.saturating_sub(MAX_LINE_BYTES)).max(content.generation.start);
+        let byte_count = length.checked_sub(offset)? as usize;
+        let bytes = content
+            .open_reader(&self.work)
+            .read_prefix(offset, byte_count)
+            .ok()?;
+        Some(offset + memchr::memrchr(b'\n', &bytes)? as u64 + 1)
+    }
+
     fn has_events_outside(&self, window: Window) -> bool {
         let is_outside = |file: &LogFile| {
             let known = file.get_known_window(&self.shared.scan_cache);

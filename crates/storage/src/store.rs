@@ -230,6 +230,10 @@ impl LogStore for Store {
         self.shared.catalog.encode_group_backup()
     }
 
+    fn count_file_changes(&self) -> u64 {
+        self.shared.deleted_logs.get_change_count() + self.shared.catalog.get_access_version()
+    }
+
     fn needs_group_backup(&self) -> bool {
         self.shared.catalog.needs_group_backup()
     }

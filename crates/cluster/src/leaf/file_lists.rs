@@ -50,11 +50,17 @@ impl Leaf {
         if matches!(self.request.operation, Operation::Search { .. })
             && digest.file_count <= max_length_count.max(MIN_NODE_LENGTH_COUNT)
         {
-            report.file_lengths = Vec::from_iter(files.iter().map(|file| FileLength {
-                generation: file.generation,
-                length: file.length,
-                is_settled: file.is_settled,
-            }));
+            let describe_length = |file: &SnapshotFile| {
+                // A line that is being written is no event of this snapshot.
+                let find_end = || self.get_snapshot().find_last_line_end(file.generation);
+                let line_end = (!file.is_settled).then(find_end).flatten();
+                FileLength {
+                    generation: file.generation,
+                    length: line_end.or(file.length),
+                    is_settled: file.is_settled || line_end.is_some(),
+                }
+            };
+            report.file_lengths = Vec::from_iter(files.iter().map(describe_length));
         }
         if !files.is_empty() && limit.is_none_or(|limit| limit > MAX_UNLISTED_LIMIT) {
             let key = (self.statement.groups.clone(), digest);
@@ -267,6 +273,7 @@ mod tests {
             path: String::new(),
             stream_index: index,
             length: Some(10),
+            end_hash: None,
             is_settled: true,
             window: Window::at(index.into()),
             first_time: None,

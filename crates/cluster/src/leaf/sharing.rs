@@ -56,16 +56,21 @@ impl Leaf {
         let number = self.request.options.follow.as_ref()?.number;
         let poll = self.poll.get().filter(|_| number > 0)?;
         let describe_file = |file: SnapshotFile| {
-            let identity = poll.end.files.get(&file.generation)?.identity;
+            let cursor = poll.end.files.get(&file.generation)?;
             let previous = poll
                 .start
                 .as_ref()
                 .and_then(|it| it.files.get(&file.generation));
-            (file.has_matches || previous.is_some_and(|it| it.identity != identity))
-                .then(|| describe_listed_file(&file, identity))
+            let is_listed =
+                file.has_matches || previous.is_some_and(|it| it.identity != cursor.identity);
+            // Another reader's snapshot may have had fewer lines, and so another identity.
+            let identities = [cursor.identity]
+                .into_iter()
+                .chain(cursor.first_line_identity);
+            is_listed.then(|| identities.map(move |identity| describe_listed_file(&file, identity)))
         };
         let files = self.get_snapshot().list_files().into_iter();
-        Some(files.filter_map(describe_file).collect())
+        Some(files.filter_map(describe_file).flatten().collect())
     }
 
     /// Only a store call may use it.

@@ -157,6 +157,8 @@ impl Resources {
                 let bytes = std::fs::read(directory.join(log_records::FILE_PATH));
                 let now = runtime.get_time();
                 let mut records = LogRecords::new(&config.node, &bytes.unwrap_or_default(), now);
+                let bytes = std::fs::read(directory.join(log_records::SECONDARY_FILE_PATH));
+                records.load_secondary_records(&bytes.unwrap_or_default());
                 records.needs_groups = store.needs_group_backup();
                 Mutex::new(records)
             }),
@@ -276,11 +278,18 @@ impl Resources {
 
     /// Gives `log_records` a new listing. It blocks like a call to the store.
     pub fn list_recorded_files(&self) {
-        if let Some(records) = &self.log_records {
+        while let Some(records) = &self.log_records {
+            let restored_time = records.lock().get_restored_time();
             let snapshot = self.store.open_unchecked_snapshot(Arc::default()).0;
             let (files, deleted_files) = (snapshot.list_files(), snapshot.list_deleted_files());
+            let mut ends = records.lock().list_expected_ends(&files);
+            ends.retain(|&(generation, end)| snapshot.has_file_end(generation, end) == Some(false));
             let (groups, now) = (self.store.encode_group_backup(), self.runtime.get_time());
-            (records.lock()).set_files(&files, &deleted_files, groups.into(), now);
+            let mut records = records.lock();
+            // Otherwise a peer has returned a record meanwhile, whose groups and files this listing has not seen.
+            if records.get_restored_time() == restored_time {
+                return records.set_files(&files, &deleted_files, &ends, groups.into(), now);
+            }
         }
     }
 

@@ -144,8 +144,12 @@ async fn open_session(
             "the query ID differs from the signed one",
         ));
     }
-    super::log_records::wait_for_earlier_record(resources, verified.statement.groups.is_some())
-        .await;
+    super::log_records::wait_for_earlier_record(
+        resources,
+        caller,
+        verified.statement.groups.is_some(),
+    )
+    .await;
     let direct_caller = Some(caller).filter(|_| !open.is_forwarded);
     check_first_call(
         resources,

@@ -99,6 +99,7 @@ pub async fn run_agent_on(
     run_with(accept_channels, duties.count()).await;
     pings::save_history(&resources).await;
     log_records::save_log_records(&resources).await;
+    log_records::save_secondary_records(&resources).await;
 }
 
 async fn apply_limit_changes(resources: &Resources) {

@@ -163,6 +163,10 @@ impl LogStore for ReloadableStore {
         self.get_store().encode_group_backup()
     }
 
+    fn count_file_changes(&self) -> u64 {
+        self.get_store().count_file_changes()
+    }
+
     fn needs_group_backup(&self) -> bool {
         self.get_store().needs_group_backup()
     }

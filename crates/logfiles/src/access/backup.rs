@@ -1,7 +1,10 @@
 //! The access groups of a node's content in a form that its peers keep, for the case that it loses its state. It has no log text.
 
-use super::removed_content::{ContentMatch, RemovedContent, hash_first_line};
+use super::removed_content::{
+    ContentMatch, HeadKey, RemovedContent, hash_first_line, list_head_keys,
+};
 use super::{GroupConfig, GroupHistory, GroupSet};
+use crate::fingerprint::Fingerprint;
 use crate::identity::Identity;
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
@@ -11,6 +14,9 @@ use std::collections::BTreeSet;
 /// Each limit keeps the newest entries. One has about 130 bytes.
 const MAX_FILE_COUNT: usize = 512;
 const MAX_REMOVED_COUNT: usize = 64;
+/// The next ones have only a [`HeadKey`], of 6 bytes.
+const MAX_OLDER_FILE_COUNT: usize = 65_536;
+const MAX_OLDER_REMOVED_COUNT: usize = 1_024;
 const MAX_LOOKALIKE_COUNT: usize = 4_096;
 
 #[derive(Serialize, Deserialize)]
@@ -20,6 +26,8 @@ pub(crate) struct GroupBackup {
     entries: Vec<(Option<ListedFile>, RemovedContent)>,
     /// The generations that have the first line of an entry, such as a banner, and were known not to need its groups.
     lookalike_ids: BTreeSet<u64>,
+    /// The content past the limits of `entries`, by its groups.
+    older_heads: Vec<(GroupSet, Vec<HeadKey>)>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -41,24 +49,37 @@ impl GroupBackup {
             let content = history.describe_content(id, &file.fingerprint)?;
             Some((Some(ListedFile { id, inode }), content))
         };
-        let mut entries =
-            Vec::from_iter(files.iter().filter_map(describe_file).take(MAX_FILE_COUNT));
-        let removed = history.removed_contents.list_newest_first();
-        entries.extend(removed.take(MAX_REMOVED_COUNT).map(|it| (None, it.clone())));
+        let mut listed = files.iter().filter_map(describe_file);
+        let mut entries = Vec::from_iter(listed.by_ref().take(MAX_FILE_COUNT));
+        let mut removed = history.removed_contents.list_newest_first().cloned();
+        entries.extend((removed.by_ref().take(MAX_REMOVED_COUNT)).map(|it| (None, it)));
+        let mut older_heads: Vec<(GroupSet, Vec<HeadKey>)> = Vec::new();
+        let older = listed.map(|it| it.1).take(MAX_OLDER_FILE_COUNT);
+        for content in older.chain(removed.take(MAX_OLDER_REMOVED_COUNT)) {
+            let (groups, key) = (content.list_groups(), content.get_head_key());
+            match older_heads.iter_mut().find(|it| it.0 == groups) {
+                Some((_, keys)) => keys.extend(key),
+                None => older_heads.push((groups, Vec::from_iter(key))),
+            }
+        }
         let mut groups_by_line: HashMap<_, GroupSet> = HashMap::default();
         for (_, content) in &entries {
             (groups_by_line.entry(content.get_first_line_hash()))
                 .or_default()
                 .insert_all(&content.list_groups());
         }
+        let groups_by_head = index_heads(&older_heads);
         files.retain(|file| {
+            let mut groups = find_head_groups(&groups_by_head, &file.fingerprint);
             (groups_by_line.get(&hash_first_line(&file.fingerprint)))
-                .is_some_and(|groups| !groups.is_subset(&history.list_recorded_groups(file.id)))
+                .inspect(|it| groups.insert_all(it));
+            !groups.is_subset(&history.list_recorded_groups(file.id))
         });
         (!entries.is_empty()).then(|| GroupBackup {
             config: GroupConfig(history.get_group_paths().clone()),
             entries,
             lookalike_ids: (files.iter().map(|it| it.id).take(MAX_LOOKALIKE_COUNT)).collect(),
+            older_heads,
         })
     }
 
@@ -108,5 +129,33 @@ impl GroupBackup {
             removed.extend((!is_present && !groups.is_empty()).then_some(content));
         }
         history.removed_contents.add_entries(removed);
+        let groups_by_head = index_heads(&self.older_heads);
+        let is_unknown = |id| !known_ids.contains(id) && !self.lookalike_ids.contains(id);
+        for file in (files_by_line.values().flatten()).filter(|file| is_unknown(&file.id)) {
+            let mut groups = find_head_groups(&groups_by_head, &file.fingerprint);
+            groups.remove_all(&narrowed);
+            if !groups.is_subset(&history.list_recorded_groups(file.id)) {
+                history.add_doubts(file.id, &groups, false);
+            }
+        }
     }
+}
+
+fn index_heads(heads: &[(GroupSet, Vec<HeadKey>)]) -> HashMap<HeadKey, GroupSet> {
+    let mut groups_by_head: HashMap<_, GroupSet> = HashMap::default();
+    for (groups, keys) in heads {
+        for key in keys {
+            groups_by_head.entry(*key).or_default().insert_all(groups);
+        }
+    }
+    groups_by_head
+}
+
+/// The groups of the content that `file` starts with.
+fn find_head_groups(groups_by_head: &HashMap<HeadKey, GroupSet>, file: &Fingerprint) -> GroupSet {
+    let mut groups = GroupSet::default();
+    let keys = list_head_keys(file).take_while(|_| !groups_by_head.is_empty());
+    keys.filter_map(|key| groups_by_head.get(&key))
+        .for_each(|it| groups.insert_all(it));
+    groups
 }

@@ -62,6 +62,14 @@ pub(super) fn hash_first_line(file: &Fingerprint) -> Option<u32> {
     list_line_hashes(&file.head).next()
 }
 
+/// The number of some first lines of a head, and their hash.
+pub(super) type HeadKey = (u8, u32);
+
+/// The keys of all content that `file` starts with.
+pub(super) fn list_head_keys(file: &Fingerprint) -> impl Iterator<Item = HeadKey> {
+    (1..).zip(list_line_hashes(&file.head))
+}
+
 impl RemovedContent {
     pub(super) fn new(file: &Fingerprint, named_sets: Vec<GroupSet>, doubts: Doubts) -> Self {
         RemovedContent {
@@ -93,6 +101,10 @@ impl RemovedContent {
 
     pub(super) fn get_first_line_hash(&self) -> Option<u32> {
         self.samples.line_hashes.first().copied()
+    }
+
+    pub(super) fn get_head_key(&self) -> Option<HeadKey> {
+        (1..).zip(self.samples.line_hashes.iter().copied()).last()
     }
 
     /// Whether `file` is known to have been created after the last write of this content.

@@ -268,6 +268,37 @@ fn backup_restores_the_group_of_a_moved_log_and_closes_no_other() {
 }
 
 #[test]
+fn backup_closes_a_moved_log_that_is_past_its_limit_and_no_other() {
+    for archive in ["archive/*", "archive/* default"] {
+        let (logs, sources) = (LogDirectory::new(), ["pay/*.log partner", "web/*", archive]);
+        let write_log = |name: &str, index: u64| {
+            logs.write(
+                name,
+                format!("started\n{}", generate_lines(index..index + 1)),
+            );
+        };
+        write_log("pay/oldest.log", 1_000);
+        write_log("pay/old.log", 1_001);
+        write_log("web/a.log", 1_002);
+        logs.wait_for_settled_stamps();
+        (0..520).for_each(|index| write_log(&format!("pay/n{index}x.log"), index));
+        let catalog = open_catalog(&logs, &sources);
+        catalog.list();
+        let backup = catalog.encode_group_backup();
+        drop(catalog);
+        move_file(&logs, "pay/oldest.log", "archive/saved.log");
+        move_file(&logs, "web/a.log", "archive/other.log");
+        let catalog = restore_catalog(&logs, &sources, &backup, false);
+        let view = describe_view(&logs, &catalog, "default");
+        assert!(
+            !view.contains("saved.log") && view.contains("other.log"),
+            "{view}"
+        );
+        assert!(describe_view(&logs, &catalog, "partner").contains("pay/old.log"));
+    }
+}
+
+#[test]
 fn backup_restores_the_group_of_an_undated_log() {
     for archive in ["archive/*", "archive/* default"] {
         let (logs, sources) = (LogDirectory::new(), ["pay/*.log partner", archive]);

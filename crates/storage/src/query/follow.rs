@@ -277,6 +277,7 @@ impl Poll<'_> {
             format_context: changed_formats::encode_format_context(&file.content),
             modified: generation.modified,
             identity: generation.compute_file_identity(),
+            first_line_identity: generation.compute_first_line_identity(),
             path: file.get_path().into_owned(),
             stream_path: file.get_stream_path(),
             times: file.get_known_window(&self.snapshot.shared.scan_cache),

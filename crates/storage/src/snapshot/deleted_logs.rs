@@ -9,12 +9,13 @@ pub mod view;
 use crate::cache::scans::ScanCache;
 use crate::config::SourceConfig;
 use crate::snapshot::log_file::{LogFile, hash_path};
+use crate::snapshot::stream::tail::Tail;
 use count_limit::enforce_count_limit;
 use foldhash::{HashMap, HashSet};
-use insitu_logfiles::{Catalog, GroupConfig, Listing, SourcePaths};
+use insitu_logfiles::{Catalog, ContentMark, GroupConfig, Listing, SourcePaths};
 use insitu_model::store::Work;
 use insitu_query::Micros;
-use insitu_query::time::{DAY, Window, get_current_time};
+use insitu_query::time::{DAY, MINUTE, Window, get_current_time};
 use parking_lot::Mutex;
 use records::{
     DeletedLog, DeletionDetails, Evidence, Extent, ListedLog, LogFields, describe_files,
@@ -24,6 +25,7 @@ use state_files::{SavedListing, load_deleted_logs, load_listing, save_deleted_lo
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -33,6 +35,8 @@ const MAX_GROWTH_SAVE_INTERVAL: Duration = Duration::from_secs(60);
 const GROWTH_SAVE_INTERVAL_PER_FILE: Duration = Duration::from_millis(50);
 /// A log that was idle for longer is assumed not to be written between its last listing and its deletion.
 const MAX_WRITER_IDLE_TIME: Micros = DAY;
+/// A rotation that is written again later than this has got the content of another run.
+const MAX_COPY_DURATION: Micros = 10 * MINUTE;
 
 pub struct DeletedLogs {
     state: Mutex<State>,
@@ -41,6 +45,8 @@ pub struct DeletedLogs {
     /// By source index.
     source_patterns: Vec<BTreeSet<String>>,
     group_config: GroupConfig,
+    /// The number of listings that had a new, deleted or cut log.
+    change_count: AtomicU64,
 }
 
 struct State {
@@ -127,7 +133,12 @@ impl DeletedLogs {
             state_directory: state_directory.map(|directory| Mutex::new(directory.into())),
             source_patterns,
             group_config,
+            change_count: AtomicU64::new(0),
         }
+    }
+
+    pub fn get_change_count(&self) -> u64 {
+        self.change_count.load(Relaxed)
     }
 
     /// See [`GroupConfig::hides_files_from`].
@@ -165,10 +176,11 @@ impl DeletedLogs {
         scan_cache: &ScanCache,
         work: &Arc<Work>,
     ) {
-        if self.record_growth(files, listing, scan_cache) {
+        if self.record_growth(files, listing, scan_cache, work) {
             return;
         }
         let mut listed = describe_files(files, |_| true, scan_cache);
+        self.add_dated_durations(files, &mut listed, work);
         let remainders = self.find_remainders(files, &listed, started, work);
         let deselected_ids = self.list_deselected_ids(files, &listed);
         let state = &mut *self.state.lock();
@@ -211,6 +223,7 @@ impl DeletedLogs {
         if !has_changed {
             return;
         }
+        self.change_count.fetch_add(1, Relaxed);
         state.is_listing_dirty = true;
         let mut deleted = Vec::clone(&state.deleted);
         let mut is_dirty = !missing_logs.is_empty();
@@ -235,7 +248,13 @@ impl DeletedLogs {
     }
 
     /// Updates only the files whose layouts have changed. Returns false if `listing` may have other generations than the last.
-    fn record_growth(&self, files: &[LogFile], listing: &Listing, scan_cache: &ScanCache) -> bool {
+    fn record_growth(
+        &self,
+        files: &[LogFile],
+        listing: &Listing,
+        scan_cache: &ScanCache,
+        work: &Arc<Work>,
+    ) -> bool {
         let is_current = |recorded: &(u64, Vec<u64>)| recorded.0 == listing.file_set_id;
         let state = self.state.lock();
         let Some((_, recorded_ids)) = state.recorded_files.as_ref().filter(|it| is_current(it))
@@ -253,7 +272,8 @@ impl DeletedLogs {
                 || next.is_none_or(|next| next.stream_index != files[index].stream_index)
                 || is_changed[index + 1]
         };
-        let listed = describe_files(files, is_needed, scan_cache);
+        let mut listed = describe_files(files, is_needed, scan_cache);
+        self.add_dated_durations(files, &mut listed, work);
         let mut state = self.state.lock();
         if state.list_resized_extents(&listed).next().is_some() {
             return false;
@@ -264,6 +284,35 @@ impl DeletedLogs {
         recorded.1 = ids;
         state.add_logs(listed);
         true
+    }
+
+    /// Reads the last timestamp of a live log once, when undated events start to follow it. It holds no lock meanwhile.
+    fn add_dated_durations(
+        &self,
+        files: &[LogFile],
+        listed: &mut HashMap<u64, ListedLog>,
+        work: &Arc<Work>,
+    ) {
+        let mut unread_ids = HashSet::default();
+        let state = self.state.lock();
+        for (id, log) in listed.iter_mut().filter(|it| it.1.has_undated_end) {
+            match state.listed.get(id).filter(|known| known.has_undated_end) {
+                Some(known) => log.dated_duration = known.dated_duration,
+                None => unread_ids.extend(log.is_live.then_some(*id)),
+            }
+        }
+        drop(state);
+        for file in files.iter().take_while(|_| !unread_ids.is_empty()) {
+            let generation = &file.content.generation;
+            if unread_ids.contains(&generation.id)
+                && !generation.is_compressed
+                && let Some(log) = listed.get_mut(&generation.id)
+                && let Ok(tail) = Tail::read(&file.content, generation.length, work)
+                && let Some(time) = tail.max_time.filter(|time| log.window.contains(*time))
+            {
+                log.dated_duration = (time + 1).saturating_sub(log.window.since);
+            }
+        }
     }
 
     /// By the ID of a deleted log, or of a listed one that `files` lack or have shorter, how much of it one of `files` has.
@@ -307,6 +356,7 @@ impl DeletedLogs {
                 .or(new_ids_by_start.get(&(stream_hash, extent.first_time)));
             comparisons.extend(file_id.copied().map(|file_id| (id, (file_id, extent))));
         }
+        let finished_copies = state.list_finished_copies(listed);
         let resized_extents = state.list_resized_extents(listed);
         let resized_extents = resized_extents.filter(|(id, _)| !later_ids.contains(id));
         let mut regrown_ids = HashSet::default();
@@ -315,7 +365,9 @@ impl DeletedLogs {
             comparisons.insert(id, (extent.generation_id, extent));
         }
         drop(state);
-        let files = files.iter().filter(|_| !comparisons.is_empty());
+        let files = files
+            .iter()
+            .filter(|_| !comparisons.is_empty() || !finished_copies.is_empty());
         let files_by_id = HashMap::from_iter(files.map(|file| (get_id(file), file)));
         let compare_file = |(&id, (file_id, extent)): (&u64, &(u64, Extent))| {
             (
@@ -328,7 +380,14 @@ impl DeletedLogs {
                 ),
             )
         };
-        HashMap::from_iter(comparisons.iter().map(compare_file))
+        let mut remainders = HashMap::from_iter(comparisons.iter().map(compare_file));
+        for (id, file_id, mark) in finished_copies {
+            let generation = &files_by_id[&file_id].content.generation;
+            if generation.has_end_mark(&mark, &|| work.report_progress()) {
+                remainders.insert(id, Remainder::All);
+            }
+        }
+        remainders
     }
 
     /// The stored logs that `files` lack only because the config no longer selects them.
@@ -429,6 +488,24 @@ impl State {
             is_reached.then(|| (log.generation_id, extent.clone()))
         });
         cut_extents.chain(reached_extents)
+    }
+
+    /// The known generations that `listed` lacks, and whose file has since grown into another one, as the copy of
+    /// `copytruncate` does. Each has its ID, that of the other one, and its last end.
+    fn list_finished_copies(
+        &self,
+        listed: &HashMap<u64, ListedLog>,
+    ) -> Vec<(u64, u64, ContentMark)> {
+        let missing_logs =
+            (self.listed.iter()).filter(|(id, log)| !log.is_live && !listed.contains_key(id));
+        let by_file = HashMap::from_iter(missing_logs.map(|(id, log)| (log.file_key, (*id, log))));
+        let find_copy = |(&file_id, log): (&u64, &ListedLog)| {
+            let &(id, copy) = by_file.get(&log.file_key)?;
+            let is_continued = log.length > copy.length
+                && (0..MAX_COPY_DURATION).contains(&log.modified.saturating_sub(copy.modified));
+            Some((id, file_id, copy.end_mark.filter(|_| is_continued)?))
+        };
+        Vec::from_iter(listed.iter().filter_map(find_copy))
     }
 
     /// Returns whether any of `logs` is new.

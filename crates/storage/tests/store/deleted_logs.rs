@@ -406,6 +406,41 @@ fn edit_of_a_log_that_ends_without_a_timestamp_is_no_hole() {
     }
 }
 
+/// Bug 2455.
+#[test]
+fn banner_in_place_of_the_lines_before_an_undated_end_is_a_hole() {
+    for restarts in [false, true] {
+        let (host, modified) = (Host::new(), Duration::from_micros(get_time(3600) as u64));
+        host.append_lines("a.log.1", -10..0);
+        host.append_lines("a.log", 0..3000);
+        let open_log = || {
+            File::options()
+                .append(true)
+                .open(host.get_path("logs/a.log"))
+                .unwrap()
+        };
+        open_log().write_all(b"panic: nil map\n").unwrap();
+        open_log().set_modified(UNIX_EPOCH + modified).unwrap();
+        let mut store = host.open_store(&["a.log"], None);
+        count_matches(&store, "served");
+        list_contents(&store);
+        store.save_state();
+        host.cut_log("a.log", 2990);
+        open_log()
+            .write_all("  :: banner ::\n".repeat(100).as_bytes())
+            .unwrap();
+        if restarts {
+            drop(store);
+            store = host.open_store(&["a.log"], None);
+        }
+        let contents = list_contents(&store);
+        assert!(
+            has_hole(&contents, 2995) && !has_hole(&contents, 2900),
+            "{contents:?}"
+        );
+    }
+}
+
 /// Bug 2088.
 #[test]
 fn log_that_is_written_again_in_place_is_a_hole_only_until_it_has_its_end() {

@@ -6,6 +6,11 @@ use rand::prelude::*;
 struct Fleet {
     nodes: Vec<LogRecords>,
     state_files: Vec<Vec<u8>>,
+    secondary_files: Vec<Vec<u8>>,
+    /// Peers that get no ping.
+    stopped_nodes: Vec<usize>,
+    /// Of the records in the pings to peers that are no keepers.
+    secondary_byte_count: usize,
     files: Vec<SnapshotFile>,
     /// The store's record of its deletions, which is lost with the state.
     deleted_files: Vec<SnapshotFile>,
@@ -18,6 +23,9 @@ impl Fleet {
         Fleet {
             nodes: (0..node_count).map(create_node).collect(),
             state_files: vec![Vec::new(); node_count],
+            secondary_files: vec![Vec::new(); node_count],
+            stopped_nodes: Vec::new(),
+            secondary_byte_count: 0,
             files: Vec::new(),
             deleted_files: Vec::new(),
             now: HOUR,
@@ -31,6 +39,7 @@ impl Fleet {
             path: String::new(),
             stream_index,
             length: Some(100),
+            end_hash: Some(7),
             is_settled: true,
             window: Window::at(self.now),
             first_time: Some(self.now),
@@ -39,20 +48,43 @@ impl Fleet {
         self.files.sort_by_key(|file| file.stream_index);
     }
 
+    /// A file has each end with its own `end_hash`.
+    fn list_files(&mut self) {
+        let mut ends = self.nodes[0].list_expected_ends(&self.files);
+        ends.retain(|&(generation, (_, hash))| {
+            (self.files.iter()).any(|it| it.generation == generation && it.end_hash != Some(hash))
+        });
+        self.nodes[0].set_files(
+            &self.files,
+            &self.deleted_files,
+            &ends,
+            Bytes::new(),
+            self.now,
+        );
+    }
+
     /// Node 0 lists its files and pings each peer, and all save their state.
     fn run_round(&mut self) {
         self.now += 15 * SECOND;
-        self.nodes[0].set_files(&self.files, &self.deleted_files, Bytes::new(), self.now);
-        for peer in 1..self.nodes.len() {
+        self.list_files();
+        for peer in (1..self.nodes.len()).filter(|it| !self.stopped_nodes.contains(it)) {
             let update = self.nodes[0].build_update(&peer.to_string(), self.now);
+            if update.is_secondary && update.record.is_some() {
+                self.secondary_byte_count += self.nodes[0].own_record_bytes;
+            }
             let reply = self.nodes[peer].answer_update(("0", None), update);
             self.nodes[0].accept_reply(&peer.to_string(), reply, self.now);
         }
-        self.nodes[0].set_files(&self.files, &self.deleted_files, Bytes::new(), self.now);
+        self.list_files();
         for (node, file) in self.nodes.iter_mut().zip(&mut self.state_files) {
             if let Some((bytes, state)) = node.encode_changes() {
                 *file = bytes;
                 node.mark_saved(state);
+            }
+        }
+        for (node, file) in self.nodes.iter_mut().zip(&mut self.secondary_files) {
+            if let Some(bytes) = node.encode_secondary_records() {
+                *file = bytes;
             }
         }
     }
@@ -66,9 +98,11 @@ impl Fleet {
         self.now += SECOND;
         if !has_state {
             self.state_files[node].clear();
+            self.secondary_files[node].clear();
             self.deleted_files.retain(|_| node != 0);
         }
         self.nodes[node] = LogRecords::new(&node.to_string(), &self.state_files[node], self.now);
+        self.nodes[node].load_secondary_records(&self.secondary_files[node]);
     }
 }
 
@@ -104,6 +138,15 @@ fn the_lost_window_has_exactly_the_histories_that_lost_a_file_with_the_state() {
                     fleet.restart(0, false);
                     fleet.run_round();
                     fleet.files[index].length = Some(200);
+                }
+                // It has grown past its listed length with other lines.
+                10 => {
+                    let file = &mut fleet.files[index];
+                    lost_times.push(file.window.since);
+                    file.generation += rng.random_range(0..2);
+                    file.length = file.length.map(|length| length + 1);
+                    file.end_hash = Some(rng.random());
+                    fleet.restart(0, false);
                 }
                 _ => {}
             }
@@ -238,7 +281,7 @@ fn later_occupant_of_a_name_gets_only_the_groups() {
         let mut fleet = Fleet::new(2);
         fleet.add_file(0);
         let (groups, now) = (Bytes::from_static(b"groups"), fleet.now);
-        fleet.nodes[0].set_files(&fleet.files, &[], groups.clone(), now);
+        fleet.nodes[0].set_files(&fleet.files, &[], &[], groups.clone(), now);
         let update = LogRecordUpdate {
             record: fleet.nodes[0].own_record.clone(),
             ..fleet.nodes[0].build_update("1", now)
@@ -270,4 +313,68 @@ fn store_without_a_state_gets_only_the_groups_of_a_known_record() {
         assert_eq!(returned, needs_groups.then(|| groups.clone()));
         assert_eq!(fleet.get_lost_window(), None);
     }
+}
+
+#[test]
+fn any_peer_that_answers_returns_the_record() {
+    for seed in 0..100 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let node_count = rng.random_range(2..12);
+        let mut fleet = Fleet::new(node_count);
+        for _ in 0..rng.random_range(1..20) {
+            fleet.add_file(rng.random_range(0..3));
+            (0..3).for_each(|_| fleet.run_round());
+        }
+        let running_node = rng.random_range(1..node_count);
+        fleet.restart(running_node, true);
+        fleet.stopped_nodes = (1..node_count).filter(|it| *it != running_node).collect();
+        let index = rng.random_range(0..fleet.files.len());
+        let lost_file = rng.random_bool(0.5).then(|| fleet.files.remove(index));
+        fleet.restart(0, false);
+        for _ in 0..2 {
+            fleet.run_round();
+            let since = fleet.get_lost_window().map(|it| it.since);
+            assert_eq!(
+                since,
+                lost_file.as_ref().map(|it| it.window.since),
+                "seed {seed}"
+            );
+            fleet.stopped_nodes.clear();
+        }
+    }
+}
+
+#[test]
+fn secondary_records_stay_within_their_rate_and_follow_the_files() {
+    let mut fleet = Fleet::new(90);
+    (0..MAX_FILE_COUNT).for_each(|_| fleet.add_file(0));
+    (0..3).for_each(|_| fleet.run_round());
+    let start = fleet.now;
+    fleet.secondary_byte_count = 0;
+    for _ in 0..40 {
+        fleet.add_file(0);
+        (0..2).for_each(|_| fleet.run_round());
+    }
+    assert!(get_secondary_period(fleet.secondary_byte_count) <= fleet.now - start);
+    let records = fleet
+        .nodes
+        .iter()
+        .flat_map(|it| it.secondary_records.values());
+    let recent_records = records.filter(|(_, record)| fleet.now - record.time < 5 * MINUTE);
+    assert_eq!(recent_records.count(), 89 - KEEPER_COUNT);
+}
+
+#[test]
+fn newer_record_replaces_the_files_of_an_outdated_one() {
+    let mut fleet = Fleet::new(3);
+    (0..2).for_each(|stream_index| fleet.add_file(stream_index));
+    (0..3).for_each(|_| fleet.run_round());
+    fleet.stopped_nodes = vec![1];
+    // The config no longer selects it.
+    fleet.files.pop();
+    (0..3).for_each(|_| fleet.run_round());
+    fleet.stopped_nodes.clear();
+    fleet.restart(0, false);
+    fleet.run_round();
+    assert_eq!(fleet.get_lost_window(), None);
 }

@@ -19,6 +19,9 @@ impl NodeSnapshot {
             path: generation.path.to_string_lossy().into_owned(),
             stream_index: file.stream_index,
             length: generation.length,
+            end_hash: (generation.get_end_mark())
+                .filter(|_| !generation.is_binary)
+                .map(|it| it.get_hash()),
             is_settled: file.content.is_settled,
             window,
             first_time: file.head.first_time,

@@ -15,6 +15,8 @@ use std::time::Instant;
 /// An event that is dated this much after its file's last write is misdated, whatever its zone.
 const MAX_TIMESTAMP_LEAD: Micros = 14 * HOUR;
 
+pub type FileKey = ((u64, u64), Option<Micros>);
+
 /// What filters and access groups can still test of a deleted log's events.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct LogFields {
@@ -52,6 +54,12 @@ pub struct ListedLog {
     /// It `is_dated`, but its last time is a write time. Stored with `evidence`.
     #[serde(skip)]
     pub has_undated_end: bool,
+    /// If it `has_undated_end`: from its first time to the end of the last timestamp that was read, or 0. Stored with `evidence`.
+    #[serde(skip)]
+    pub dated_duration: Micros,
+    /// The device, the inode and the birth time of its file. `None` before the agent's start.
+    #[serde(skip)]
+    pub file_key: Option<FileKey>,
     #[serde(skip)]
     pub modified: Micros,
     #[serde(skip, default = "Instant::now")]
@@ -113,7 +121,7 @@ pub struct Extent {
     pub first_time: Micros,
     pub length: Option<u64>,
     pub end_mark: Option<ContentMark>,
-    /// The end of [`ListedLog::window`], or `first_time` if [`ListedLog::has_undated_end`].
+    /// The end of [`ListedLog::window`], or of its [`ListedLog::dated_duration`] if [`ListedLog::has_undated_end`].
     pub known_until: Micros,
     /// See [`ListedLog::content_until`].
     pub content_until: Micros,
@@ -122,7 +130,7 @@ pub struct Extent {
 }
 
 impl Extent {
-    /// See [`ListedLog::has_undated_end`].
+    /// Whether [`ListedLog::has_undated_end`], and the log's last timestamp is not known.
     pub fn has_undated_end(&self) -> bool {
         self.known_until == self.first_time
     }
@@ -145,7 +153,7 @@ impl ListedLog {
             length: self.length,
             end_mark: self.end_mark,
             known_until: match self.has_undated_end {
-                true => self.window.since,
+                true => self.window.since.saturating_add(self.dated_duration),
                 false => self.window.until,
             },
             content_until: self.content_until,
@@ -165,6 +173,7 @@ impl ListedLog {
         if is_shorter || known.is_dated && !self.is_dated {
             (self.window, self.is_dated) = (known.window, known.is_dated);
             self.has_undated_end = known.has_undated_end;
+            self.dated_duration = known.dated_duration;
             self.content_until = match self.length > known.length {
                 true => known.content_until.max(self.content_until),
                 false => known.content_until,
@@ -300,6 +309,8 @@ pub fn describe_files(
                 is_dated: file.head.first_time.is_some(),
                 has_undated_end: file.head.first_time.is_some()
                     && (generation.write_history).is_write_time(known.until.saturating_sub(1)),
+                dated_duration: 0,
+                file_key: Some((generation.get_file_id(), generation.get_birth_time())),
                 modified: generation.modified,
                 listed_at: now,
                 first_listed_at: now,

@@ -80,7 +80,7 @@ pub fn load_listing(directory: &Path) -> Option<SavedListing> {
     let mut listing: SavedListing = reader.read_section()?;
     let (fields, record_start): (Vec<Option<LogFields>>, _) = reader.read_later_section()?;
     let (group_config, evidence) =
-        reader.read_last_section::<(Evidence, Option<ContentMark>, u8)>()?;
+        reader.read_last_section::<(Evidence, Option<ContentMark>, u64)>()?;
     (listing.record_start, listing.group_config) = (record_start, group_config);
     let mut evidence = evidence.into_iter();
     for ((_, log), fields) in listing.logs.iter_mut().zip(fields) {
@@ -88,6 +88,7 @@ pub fn load_listing(directory: &Path) -> Option<SavedListing> {
         (log.evidence, log.end_mark, flags) =
             (evidence.next()).unwrap_or_else(|| (derive_evidence(fields.as_ref()), None, 0));
         (log.is_dated, log.has_undated_end) = (flags & 1 != 0, flags & 2 != 0);
+        log.dated_duration = (flags >> 2) as Micros;
         log.fields = fields;
     }
     Some(listing)
@@ -96,7 +97,11 @@ pub fn load_listing(directory: &Path) -> Option<SavedListing> {
 pub fn save_listing(directory: &Path, listing: &SavedListing) -> io::Result<()> {
     let logs = listing.logs.iter().map(|(_, log)| log);
     let fields = Vec::from_iter(logs.clone().map(|log| &log.fields));
-    let get_flags = |log: &ListedLog| u8::from(log.is_dated) | u8::from(log.has_undated_end) << 1;
+    let get_flags = |log: &ListedLog| {
+        u64::from(log.is_dated)
+            | u64::from(log.has_undated_end) << 1
+            | (log.dated_duration as u64) << 2
+    };
     let evidence = Vec::from_iter(logs.map(|log| (&log.evidence, log.end_mark, get_flags(log))));
     let group_config = listing.group_config.clone().unwrap_or_default();
     let sections = (
