@@ -52,7 +52,8 @@ def check_behaviour(is_control):
         selection = ["--nodes", NODE, "--coordinator", witness]
         result = cluster.run_query("search", "authorized", *selection, user="limited")
         wait_until(
-            lambda: cluster.run_query("stats", "authorized", *selection).count["total"] == LINE_COUNT, "the node answers"
+            lambda: cluster.run_query("stats", "authorized", *selection).count["total"] == LINE_COUNT,
+            "the node answers",
         )
     return not result.records, f"the user of `default` finds {result.count['total']} of {LINE_COUNT} lines"
 
