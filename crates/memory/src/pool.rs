@@ -240,11 +240,16 @@ impl MemoryPool {
         state.limit.saturating_sub(state.sum_reserved())
     }
 
-    /// Shrinks the caches, the largest first, until they fit beside the reservations. The caller holds no lock.
+    /// Shrinks the caches until they fit beside the reservations. The caller holds no lock.
     pub(crate) fn evict_caches(&self) {
+        self.shrink_caches(|| self.get_unreserved_bytes());
+    }
+
+    /// Shrinks the caches, the largest first, until they hold at most `get_max_bytes()`. The caller holds no lock.
+    pub fn shrink_caches(&self, get_max_bytes: impl Fn() -> u64) {
         let get_excess = || match self.cached_bytes.load(Relaxed) {
             0 => 0,
-            cached_bytes => cached_bytes.saturating_sub(self.get_unreserved_bytes()),
+            cached_bytes => cached_bytes.saturating_sub(get_max_bytes()),
         };
         if get_excess() == 0 {
             return;

@@ -120,6 +120,20 @@ mod tests {
     use futures::FutureExt;
     use insitu_memory::{MemoryPool, Purpose};
 
+    /// Two replies of 100,000 templates take about that much while they are merged.
+    #[test]
+    #[should_panic(expected = "the aggregate exceeds its reservation")]
+    fn known_issue_1685_largest_aggregate_is_reserved_whole() {
+        const BYTE_COUNT: usize = 90 << 20;
+        let pool = MemoryPool::new(160 << 20);
+        let mut memory = AggregateMemory::new(&pool.get_budget(Purpose::Merge), Rank::default());
+        assert!(
+            !memory.try_grow(BYTE_COUNT)
+                || pool.get_usage().reserved_bytes + FREE_AGGREGATE_BYTES >= BYTE_COUNT as u64,
+            "the aggregate exceeds its reservation"
+        );
+    }
+
     #[tokio::test]
     async fn large_aggregate_overtakes_no_earlier_waiter() {
         let budget = MemoryPool::new(160 << 20).get_budget(Purpose::Merge);

@@ -53,9 +53,10 @@ impl Histogram {
         match (self.buckets).binary_search_by_key(&number, |(number, _)| *number) {
             Ok(index) => self.buckets[index].1 += count,
             Err(index) => {
-                // Most templates have one bucket, and a vector would start with room for four.
-                self.buckets
-                    .reserve_exact(usize::from(self.buckets.is_empty()));
+                // A query may hold 200,000 histograms, so their vectors neither start with room for four nor double.
+                if self.buckets.len() == self.buckets.capacity() {
+                    self.buckets.reserve_exact(self.buckets.len().clamp(1, 4));
+                }
                 self.buckets.insert(index, (number, count));
                 let [first, last] =
                     [0, self.buckets.len() - 1].map(|index| self.buckets[index].0 << self.exponent);
@@ -119,6 +120,13 @@ pub struct Series {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn full_histogram_has_little_spare_capacity() {
+        let mut histogram = Histogram::default();
+        (0..1_000).for_each(|second| histogram.add(second * SECOND));
+        assert!(histogram.buckets.capacity() <= MAX_BUCKETS as usize + 4);
+    }
 
     #[test]
     fn merged_parts_equal_the_whole() {

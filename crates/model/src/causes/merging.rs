@@ -161,15 +161,15 @@ fn count_frequent_contexts<'a>(
 
 /// Masks each template that shares a context with enough others, until none does or `rule.max_passes` have run.
 fn apply_rule<T: TemplateEvents>(entries: &mut HashMap<String, T>, rule: &Rule) {
+    // A copy of each template would double the memory of a merge. The address of a key's text identifies it while it is in
+    // `entries`, and no candidate's is empty.
+    let get_address = |template: &String| template.as_ptr().addr();
     let describe = |template: &String, stats: &T| {
         let contexts = (rule.list_contexts)(template, stats);
-        (!contexts.is_empty()).then(|| (template.clone(), contexts))
+        (!contexts.is_empty()).then(|| (get_address(template), Box::from(&contexts[..])))
     };
-    let mut candidates = Vec::from_iter(
-        entries
-            .iter()
-            .filter_map(|(template, stats)| describe(template, stats)),
-    );
+    let mut candidates: Vec<(usize, Box<[Context]>)> = Vec::with_capacity(entries.len());
+    candidates.extend((entries.iter()).filter_map(|(template, stats)| describe(template, stats)));
     for _ in 0..rule.max_passes {
         let contexts = candidates.iter().flat_map(|(_, contexts)| contexts);
         let counts = count_frequent_contexts(contexts, rule.min_count);
@@ -177,21 +177,25 @@ fn apply_rule<T: TemplateEvents>(entries: &mut HashMap<String, T>, rule: &Rule) 
             return;
         }
         // All are removed first, since one's replacement may itself be replaced. Its contexts depend on all of its events.
-        let mut replacements = HashMap::default();
-        candidates.retain(|(template, contexts)| {
+        let mut masked_indexes = HashMap::default();
+        candidates.retain(|(address, contexts)| {
             let counted = (contexts.iter())
                 .filter_map(|context| Some((*counts.get(context)?, context.get_index())));
             let Some((_, index)) = counted.max_by_key(|&(count, index)| (rule.rank)(count, index))
             else {
                 return true;
             };
-            let mut words = Vec::from_iter(template.split(' '));
-            (rule.mask)(&mut words, index);
-            if let Some(stats) = entries.remove(template) {
-                merge_entry(&mut replacements, words.join(" "), stats);
-            }
+            masked_indexes.insert(*address, index);
             false
         });
+        let mut replacements = HashMap::default();
+        let is_masked =
+            |template: &String, _: &mut T| masked_indexes.contains_key(&get_address(template));
+        for (template, stats) in entries.extract_if(is_masked) {
+            let mut words = Vec::from_iter(template.split(' '));
+            (rule.mask)(&mut words, masked_indexes[&get_address(&template)]);
+            merge_entry(&mut replacements, words.join(" "), stats);
+        }
         for (masked, stats) in replacements {
             if !entries.contains_key(&masked) {
                 candidates.extend(describe(&masked, &stats));

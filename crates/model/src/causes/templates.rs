@@ -41,8 +41,8 @@ pub struct TemplateStats {
 
 impl TemplateStats {
     /// For events of `node`, of which it has none yet.
-    pub fn new(node: &str) -> TemplateStats {
-        TemplateStats {
+    pub fn new(node: &str) -> Box<TemplateStats> {
+        Box::new(TemplateStats {
             count: 0,
             first_seen: Micros::MAX,
             newest: LineKey {
@@ -57,7 +57,7 @@ impl TemplateStats {
             services: Vec::new(),
             histogram: Histogram::default(),
             log_start: Micros::MAX,
-        }
+        })
     }
 
     /// Records that some event has `level` and `service`, and is in a log whose oldest time is `log_start`.
@@ -105,7 +105,7 @@ impl TemplateStats {
     }
 }
 
-impl TemplateEvents for TemplateStats {
+impl TemplateEvents for Box<TemplateStats> {
     fn get_count(&self) -> u64 {
         self.count
     }
@@ -114,7 +114,7 @@ impl TemplateEvents for TemplateStats {
         self.level >= Some(Level::Warn)
     }
 
-    fn merge(&mut self, other: TemplateStats) {
+    fn merge(&mut self, other: Self) {
         self.count += other.count;
         self.first_seen = self.first_seen.min(other.first_seen);
         if other.newest > self.newest {
@@ -130,7 +130,8 @@ impl TemplateEvents for TemplateStats {
 /// One node's or one subtree's templates. Past [`MAX_TEMPLATES`], the rarest are evicted.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Templates {
-    pub entries: HashMap<String, TemplateStats>,
+    /// Boxed, since a merge has up to four tables at once, and most of their slots are empty.
+    pub entries: HashMap<String, Box<TemplateStats>>,
     /// The number of events, also of evicted templates.
     pub total: u64,
     /// The most by which eviction can have lowered the count of one template, before its variants are merged.
@@ -152,7 +153,7 @@ impl Templates {
     }
 
     /// Adds the events of `stats`, which have `template`.
-    pub fn add_template(&mut self, template: String, stats: TemplateStats) {
+    pub fn add_template(&mut self, template: String, stats: Box<TemplateStats>) {
         self.total += stats.count;
         merge_entry(&mut self.entries, template, stats);
     }
@@ -202,17 +203,22 @@ impl Templates {
 
     /// An estimate of the memory that the templates hold, in bytes.
     pub fn measure_size(&self) -> usize {
-        let measure_entry = |(template, stats): (&String, &TemplateStats)| {
+        let measure_entry = |template: &String, stats: &TemplateStats| {
             template.capacity()
+                + size_of::<TemplateStats>()
                 + stats.services.capacity() * size_of::<CompactString>()
                 + stats.histogram.buckets.capacity() * size_of::<(i64, u64)>()
         };
-        self.entries.capacity() * size_of::<(String, TemplateStats)>()
-            + self.entries.iter().map(measure_entry).sum::<usize>()
+        self.entries.capacity() * size_of::<(String, Box<TemplateStats>)>()
+            + self
+                .entries
+                .iter()
+                .map(|(template, stats)| measure_entry(template, stats))
+                .sum::<usize>()
     }
 
     /// The final templates, the most frequent first.
-    pub fn into_ranked(self) -> Vec<(String, TemplateStats)> {
+    pub fn into_ranked(self) -> Vec<(String, Box<TemplateStats>)> {
         let mut ranked = Vec::from_iter(merge_variants(self.entries));
         ranked.sort_unstable_by(|left, right| {
             (right.1.count, &left.0).cmp(&(left.1.count, &right.0))

@@ -27,7 +27,7 @@ const MESSAGES: [&str; 4] = [
 
 #[derive(Debug, PartialEq)]
 struct Counts {
-    rows: Vec<(String, TemplateStats, Series)>,
+    rows: Vec<(String, Box<TemplateStats>, Series)>,
     total: u64,
     is_lossy: bool,
 }
@@ -52,7 +52,7 @@ fn count_templates(
     let ranked = templates.into_ranked();
     let bounds = (ranked.iter()).flat_map(|(_, stats)| [stats.first_seen, stats.newest.time]);
     let extent = bounds.map(Window::at).reduce(Window::unite);
-    let build_row = |(text, mut stats): (String, TemplateStats)| {
+    let build_row = |(text, mut stats): (String, Box<TemplateStats>)| {
         let histogram = std::mem::take(&mut stats.histogram);
         (text, stats, histogram.build_series(extent.unwrap(), 0))
     };

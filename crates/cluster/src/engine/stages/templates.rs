@@ -123,7 +123,7 @@ pub(super) async fn list_templates(
 
     ranked.truncate(usize::try_from(pass.get_remaining_count()).unwrap_or(usize::MAX));
     for page in ranked.chunks(ROWS_PER_PAGE) {
-        let build_row = |(template, stats): &(String, TemplateStats)| TemplateRow {
+        let build_row = |(template, stats): &(String, Box<TemplateStats>)| TemplateRow {
             template: template.clone(),
             count: stats.count,
             first_seen: stats.first_seen,

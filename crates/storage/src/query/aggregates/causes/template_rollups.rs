@@ -6,7 +6,6 @@ use crate::query::node_snapshot::NodeSnapshot;
 use foldhash::HashMap;
 use insitu_index::codec::Result;
 use insitu_index::template_rollup::{Entry, TemplatePage};
-use insitu_model::causes::histogram::Histogram;
 use insitu_model::causes::merging::{TemplateEvents, merge_variants};
 use insitu_model::causes::templates::{MAX_TEMPLATES, TemplateStats, Templates};
 use insitu_model::record::EventId;
@@ -121,7 +120,11 @@ impl<'a> RollupCounter<'a> {
     }
 
     /// `None` if the query counts none of `entries`.
-    fn sum_entries(&self, table: &PlannedTable<'_>, entries: &[Entry]) -> Option<TemplateStats> {
+    fn sum_entries(
+        &self,
+        table: &PlannedTable<'_>,
+        entries: &[Entry],
+    ) -> Option<Box<TemplateStats>> {
         let (mut total, mut previous_source) = (None, None);
         for entry in entries {
             let Some(file) = table.cell_files[entry.cell as usize] else {
@@ -131,12 +134,10 @@ impl<'a> RollupCounter<'a> {
                 &table.directory.cells[entry.cell as usize],
                 file.get_fields(),
             );
-            let stats = total.get_or_insert_with(|| TemplateStats {
-                histogram: Histogram {
-                    exponent: self.plan.exponent,
-                    buckets: Vec::new(),
-                },
-                ..TemplateStats::new(&fields.node)
+            let stats = total.get_or_insert_with(|| {
+                let mut stats = TemplateStats::new(&fields.node);
+                stats.histogram.exponent = self.plan.exponent;
+                stats
             });
             let source = Some((
                 file.stream_index,
@@ -161,7 +162,7 @@ impl<'a> RollupCounter<'a> {
         total
     }
 
-    fn add_template(&self, text: &str, stats: TemplateStats) {
+    fn add_template(&self, text: &str, stats: Box<TemplateStats>) {
         let mut shard =
             self.shards[(xxh3_64(text.as_bytes()) >> u32::BITS) as usize % SHARD_COUNT].lock();
         if let Some(known) = shard.entries.get_mut(text) {

@@ -51,7 +51,7 @@ struct RowCounts {
     /// By shape.
     class_ids: Vec<u32>,
     class_ids_by_key: HashMap<ClassKey, u32>,
-    classes: Vec<(String, TemplateStats)>,
+    classes: Vec<(String, Box<TemplateStats>)>,
 }
 
 #[derive(Default)]
