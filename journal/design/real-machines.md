@@ -143,3 +143,9 @@ What still misses the target:
 - **Those six at once (2251):** `graph` covered only 16 s, and `{tenant:t-3}` lacked one node, whose name and reason I did not keep.
 - **The first errors** of 10 of 21,000 traces were undecided, all within 3 s around the agents' start. I did not confirm that the first clock samples cause it.
 - **8 million linked IDs** take two passes and twice the bytes that 7.3 million took. Whether the size or a fix causes that is not separated.
+
+## Undecided first errors were the benchmark's fault
+
+In a later run, the undecided traces all lay within the 5 s in which the nodes' clock histories start. The generator skews each node's timestamps by up to 240 ms, but `plan.py` did not give the agents those offsets, so they
+measured clocks that had not written the logs. By those measurements the gateway had answered 70 ms before its callee's callee failed. While the node between them had no measurement yet, no order fitted, and the gap said so.
+With all three measured, the same contradiction gave a decided but different first error. On 11 local nodes, two of which started 8 s late, the query was `partial` without `--simulate-clock-offsets` and `complete` with it (one run each).

@@ -89,7 +89,9 @@ def main() -> None:
     inventory = subprocess.check_output(
         ["insitu-bench", "inventory", f"--nodes={len(addresses)}", f"--variant={VARIANTS}", "--address=<{index}>"]
         + [f"--log-directory={arguments.data_directory}/logs/{{name}}"]
-        + [f"--state-directory={arguments.data_directory}/state/{{name}}"],
+        + [f"--state-directory={arguments.data_directory}/state/{{name}}"]
+        # The generator skews each node's timestamps. Without that offset, the agents' measurements contradict them.
+        + ["--simulate-clock-offsets"],
         text=True,
     )
     for node, region in enumerate(arguments.regions.read_text().split() if arguments.regions else []):
