@@ -5,4 +5,4 @@
 - **Cause.** For offers, a node keeps the links of the window and both margins. Those exceeded its link memory, and a refusal removed it from the query.
 - **Fix.** The coordinator takes a `budget` loss in a round on owners of IDs as a refusal, and repeats the round with filters, which the rest of the query keeps (`LinkRetries` in `stages/link_memory.rs`).
 - **Cost.** One failed read of the pairs. The filters take about 1.5 bytes for each ID on each node with pairs, which are not reserved. A fleet with 0.4.0 has no fallback.
-- **Test.** `traces/pairs_of_margin_truncate_broad_pattern.py` in tests/reproductions.
+- **Test.** `owners_send_filters_to_a_node_whose_pairs_do_not_fit` in the simulation, and `traces/pairs_of_margin_truncate_broad_pattern.py` in tests/reproductions.

@@ -307,7 +307,8 @@ On idle hosts, 100 queries took 132 ms at p50 and 314 at p99, and 0.8 MB reached
 **S5.** Three `{tenant:t-3}`, with 1.3 million traces, had their first page after 0.3 to 0.5 s, and their count after 7.9 to 10.2 s and 1.4 to 1.9 GB, with 20 MB into one agent.
 Each had the right count after 5.4 to 7.7 s, in a revision that lacked one node. Adding that node repeated the whole join, for 2 s and 0.5 GB each time.
 Two queries of 7a553fae reached a timeout of 14 s after 6.4 and 7 GB, but one node may still have been indexing.
-The three estimates were 4% too high, which is 2.9 standard deviations and outside their interval. They share one sample. That of another tenant was 0.2% from its count, so I take it for chance, unproven.
+The three estimates were 4% too high, which is 2.9 standard deviations and outside their interval. They share one sample. That of another tenant was 0.2% from its count, so I take it for chance.
+On 12 full-size local nodes, the intervals of 60 disjoint minutes held 59 of their counts, and the errors had a mean of -0.01 and a spread of 0.98 standard deviations.
 
 **What stands in the way, worst first:**
 

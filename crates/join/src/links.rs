@@ -43,6 +43,7 @@ pub use partitions::{NeededChildren, pack_partitions};
 
 use crate::{IdFilter, scale_hash};
 use insitu_model::links::IdPresence;
+use insitu_model::sample::TraceSample;
 use insitu_query::Micros;
 use insitu_query::ids::{Id, IdFields, Rank, RankMask};
 use insitu_query::time::{HOUR, Window};
@@ -128,6 +129,8 @@ pub enum LinkRequest {
         parents: Vec<Id>,
         child_ranks: RankMask,
     },
+    /// The links of the children of `rank` that are in `sample`, or that have a parent in it.
+    SampledParents { rank: Rank, sample: TraceSample },
 }
 
 impl LinkRequest {
@@ -170,12 +173,20 @@ impl LinkRequest {
         }
     }
 
+    /// Whether it selects its children by a test, and does not list them.
+    pub fn reads_all_pairs(&self) -> bool {
+        matches!(
+            self,
+            LinkRequest::FilteredParents { .. } | LinkRequest::SampledParents { .. }
+        )
+    }
+
     /// Whether its ranks are those of `fields`.
     pub fn is_valid(&self, fields: &IdFields) -> bool {
         match self {
-            LinkRequest::Parents { rank, .. } | LinkRequest::FilteredParents { rank, .. } => {
-                fields.list_ranks().contains(rank)
-            }
+            LinkRequest::Parents { rank, .. }
+            | LinkRequest::FilteredParents { rank, .. }
+            | LinkRequest::SampledParents { rank, .. } => fields.list_ranks().contains(rank),
             LinkRequest::Children { parents, .. } => {
                 (parents.iter()).all(|id| fields.list_ranks().contains(&id.rank))
             }
@@ -185,9 +196,9 @@ impl LinkRequest {
     /// False if a node with `presence` would reply with nothing.
     pub fn is_for_node(&self, presence: IdPresence) -> bool {
         match self {
-            LinkRequest::Parents { rank, .. } | LinkRequest::FilteredParents { rank, .. } => {
-                presence.child_ranks >> rank & 1 == 1
-            }
+            LinkRequest::Parents { rank, .. }
+            | LinkRequest::FilteredParents { rank, .. }
+            | LinkRequest::SampledParents { rank, .. } => presence.child_ranks >> rank & 1 == 1,
             LinkRequest::Children {
                 parents,
                 child_ranks,

@@ -14,6 +14,7 @@ use super::usage::QueryUsage;
 use crate::fanout::{Tree, Updates};
 use crate::leaf::Operator;
 use crate::liveness::Contact;
+use crate::operators::add_links::AddLinks;
 use crate::operators::fetch_traces::FetchTraces;
 use crate::operators::probe::Probe;
 use crate::operators::select_tuples::SelectTuples;
@@ -88,7 +89,7 @@ pub(super) struct Calls {
     pub unreached_round_count: u32,
     /// The encoded request of the last round that has linked IDs on owners, and the link set that it has made.
     pub last_link_round: Option<(Bytes, u64)>,
-    /// The nodes that have refused a call of an owner of IDs for lack of memory. If it is `None`, such a node is lost.
+    /// The nodes that have refused links, or a call of an owner of IDs, for lack of memory. If it is `None`, such a node is lost.
     pub link_refusals: Option<Vec<NodeIndex>>,
     /// A node has had no memory for the links of all its pairs.
     pub needs_link_filters: bool,
@@ -407,6 +408,12 @@ impl Calls {
         }
         // A node that has nothing to show in a preview is still working.
         for &(node, reason) in update.lost.iter().filter(|_| !open.is_preview()) {
+            if let (AddLinks::TAG, GapReason::Budget, Some(refusals)) =
+                (open.call.task.tag, reason, &mut self.link_refusals)
+            {
+                refusals.push(node);
+                continue;
+            }
             self.nodes.add_loss(node, reason);
             self.tree.add_ineligible_node(node);
         }

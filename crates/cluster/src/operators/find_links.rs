@@ -74,7 +74,7 @@ impl<const IS_FOR_FETCH: bool> Operator for FindLinks<IS_FOR_FETCH> {
     fn is_allowed(&self, (): &(), operation: &Operation, _: &Inventory) -> bool {
         match operation {
             Operation::Traces { .. } => true,
-            Operation::Trace { .. } => !matches!(self.request, LinkRequest::FilteredParents { .. }),
+            Operation::Trace { .. } => !self.request.reads_all_pairs(),
             _ => false,
         }
     }
@@ -118,9 +118,9 @@ impl<const IS_FOR_FETCH: bool> Operator for FindLinks<IS_FOR_FETCH> {
                 frames: Vec::from_iter(frame),
             })
         };
-        let _permit = match self.request {
-            LinkRequest::FilteredParents { .. } => Some(call.reserve_link_scan().await?),
-            _ => None,
+        let _permit = match self.request.reads_all_pairs() {
+            true => Some(call.reserve_link_scan().await?),
+            false => None,
         };
         call.read_store(self, find_links).await
     }

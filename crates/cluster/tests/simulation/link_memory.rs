@@ -53,13 +53,9 @@ fn queries_that_each_need_most_of_the_link_memory_take_turns() {
     }
 }
 
-/// Each node logs its word for the traces of its range, in `limit_bytes` of query memory.
-async fn start_linked_fleet(
-    seed: u64,
-    logs: &[(&'static str, Range<u32>)],
-    limit_bytes: u64,
-) -> Fleet {
-    let list_events = |(word, traces): &(&'static str, Range<u32>)| {
+/// Each node logs its word for the traces of its range.
+pub fn list_events(logs: &[(&'static str, Range<u32>)]) -> Vec<Vec<Event>> {
+    let list_node_events = |(word, traces): &(&'static str, Range<u32>)| {
         let build_event = |trace| Event {
             time: WINDOW.since + i64::from(trace) * MILLISECOND,
             trace,
@@ -67,11 +63,15 @@ async fn start_linked_fleet(
         };
         Vec::from_iter(traces.clone().map(build_event))
     };
+    logs.iter().map(list_node_events).collect()
+}
+
+/// Each node has `limit_bytes` of query memory.
+async fn start_limited_fleet(seed: u64, events: Vec<Vec<Event>>, limit_bytes: u64) -> Fleet {
     let limits = Limits {
         query_memory_bytes: limit_bytes,
         ..Limits::default()
     };
-    let events = logs.iter().map(list_events).collect();
     Fleet::new(seed, events, limits).start_agents().await
 }
 
@@ -83,7 +83,7 @@ fn queries_take_turns_for_the_link_memory_of_a_node_with_pairs() {
             let list_logs = |index: u32| ("proxied", index * 10_000..(index + 1) * 10_000);
             let mut logs = Vec::from_iter((0..6).map(list_logs));
             logs.insert(seed as usize % 2 * 6, ("routed", 0..60_000));
-            let fleet = &start_linked_fleet(seed, &logs, 3 << 20).await;
+            let fleet = &start_limited_fleet(seed, list_events(&logs), 3 << 20).await;
             let mut request = build_traces_request("{proxied}");
             request.options.limit = Some(0);
             request.options.plan.owner_count = Some(16);
@@ -106,12 +106,65 @@ fn node_whose_links_never_fit_is_lost_before_the_timeout() {
         let list_logs = |index: u32| ("proxied", index * 25_000..(index + 1) * 25_000);
         let mut logs = Vec::from_iter((0..8).map(list_logs));
         logs.push(("routed", 0..200_000));
-        let fleet = &start_linked_fleet(1, &logs, 3 << 20).await;
+        let fleet = &start_limited_fleet(1, list_events(&logs), 3 << 20).await;
         let mut request = build_traces_request("{proxied}");
         request.options.limit = Some(0);
         request.options.plan.owner_count = Some(64);
         let answer = fleet.run_query(0, &request).await;
         assert_eq!(answer.list_losses(), [(8, GapReason::Budget)]);
         assert!(answer.elapsed.as_micros() < request.options.timeout as u128 / 2);
+    });
+}
+
+/// Each request ID has three traces, so a query needs nearly three times the memory that it has reserved for its IDs.
+#[test]
+fn queries_take_turns_for_the_links_that_the_coordinator_sends() {
+    for seed in 0..4 {
+        simulate(async {
+            let mut events = list_events(&[
+                ("proxied", 0..30_000),
+                ("proxied", 30_000..60_000),
+                ("batched", 0..60_000),
+                ("error", 29_250..30_750),
+            ]);
+            for proxy_events in &mut events[..2] {
+                proxy_events.retain(|event| event.trace % 3 == 0);
+            }
+            events.rotate_left(seed as usize);
+            let fleet = &start_limited_fleet(seed, events, 3 << 20).await;
+            let mut request = build_traces_request("{proxied} and {error}");
+            // A join of all tuples does not fit this limit.
+            request.options.plan.semi_join = Some(SemiJoin::Bloom);
+            request.options.limit = Some(0);
+            let run_query =
+                |index: usize| fleet.run_query((index % 2 + 6 - seed as usize) % 4, &request);
+            let summary = run_query(0).await.summary;
+            assert_eq!(summary.status, Status::Complete, "{summary:?}");
+            for answer in join_all((0..6).map(run_query)).await {
+                let summary = answer.summary;
+                assert_eq!(summary.status, Status::Complete, "{summary:?}");
+                assert_eq!(summary.count.certain, 1_500);
+            }
+            sleep(Duration::from_millis(50)).await;
+            fleet.assert_idle();
+        });
+    }
+}
+
+/// Over a million IDs are planned without filters. Only 100 of the gateway's pairs are for them.
+#[test]
+fn owners_send_filters_to_a_node_whose_pairs_do_not_fit() {
+    simulate(async {
+        let list_logs = |index: u32| ("proxied", index * 63_000..(index + 1) * 63_000);
+        let mut logs = Vec::from_iter((0..16).map(list_logs));
+        logs.push(("routed", 1_007_900..1_400_000));
+        let fleet = &start_limited_fleet(1, list_events(&logs), 6 << 20).await;
+        let mut request = build_traces_request("{proxied}");
+        request.options.limit = Some(0);
+        request.options.plan.owner_count = Some(128);
+        let answer = fleet.run_query(0, &request).await;
+        assert_eq!(answer.list_losses(), []);
+        assert_eq!(answer.summary.status, Status::Complete);
+        assert_eq!(answer.summary.count.total, 1_008_000);
     });
 }

@@ -25,6 +25,7 @@ mod limits;
 mod link_memory;
 mod linked_ids;
 mod linked_spans;
+mod linked_traffic;
 mod mass_failures;
 mod mass_joins;
 mod member_states;

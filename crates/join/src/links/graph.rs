@@ -59,6 +59,10 @@ impl LinkGraphBuilder {
     /// Adds `links`, which may be in any order and may repeat.
     pub fn add_links(&mut self, links: impl IntoIterator<Item = Link>) {
         self.graph.append_links(links);
+        // A set from the coordinator has one part, and must fit the memory that was awaited for its number of links.
+        if self.parts.is_empty() {
+            self.graph.times.shrink_to_fit();
+        }
         let mut part = std::mem::take(&mut self.graph.links);
         part.shrink_to_fit();
         // The stable sort merges the ascending sections of a message.
@@ -245,7 +249,7 @@ impl LinkGraph {
             &LinkRequest::Parents { rank, ref children } => (children.iter())
                 .flat_map(|&fingerprint| self.find_links(Id { rank, fingerprint }))
                 .collect(),
-            LinkRequest::FilteredParents { .. } => Vec::new(),
+            LinkRequest::FilteredParents { .. } | LinkRequest::SampledParents { .. } => Vec::new(),
             LinkRequest::Children { parents, .. } => {
                 let parents = HashSet::from_iter(parents);
                 let links = self.list_links();

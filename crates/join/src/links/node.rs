@@ -5,6 +5,7 @@ use super::{Link, LinkContext, LinkReply, LinkRequest, round_to_hours};
 use crate::IdFilter;
 use foldhash::HashSet;
 use insitu_model::links::{LinkSnapshot, Pair};
+use insitu_model::sample::TraceSample;
 use insitu_query::ids::{Id, IdField, KEY_RANK, Rank, RankMask};
 use insitu_query::time::Window;
 use parking_lot::Mutex;
@@ -53,7 +54,39 @@ pub fn answer_request(
             parents,
             child_ranks,
         } => find_children(snapshot, context, (parents, *child_ranks), true),
+        &LinkRequest::SampledParents { rank, sample } => {
+            let children = list_sampled_children(snapshot, context, rank, sample)?;
+            let is_needed = |child| children.contains(&child);
+            find_parents(rank, Children::Filtered(&is_needed))
+        }
     }
+}
+
+/// See [`LinkRequest::SampledParents`]. Whether such a child is a constant depends on its other pairs, which take a second read.
+fn list_sampled_children(
+    snapshot: &dyn LinkSnapshot,
+    context: LinkContext<'_>,
+    rank: Rank,
+    sample: TraceSample,
+) -> Result<HashSet<u64>, TooManyLinks> {
+    let is_sampled = |pair: &&Pair| {
+        sample.contains(pair.child.fingerprint) || sample.contains(pair.parent.fingerprint)
+    };
+    let children = Mutex::new(HashSet::default());
+    snapshot.visit_pairs(rank, None, context.get_pair_window(), &|pairs| {
+        let mut children = children.lock();
+        if children.len() <= MAX_REPLY_LINKS {
+            children.extend(
+                pairs
+                    .iter()
+                    .filter(is_sampled)
+                    .map(|it| it.child.fingerprint),
+            );
+        }
+    });
+    Some(children.into_inner())
+        .filter(|children| children.len() <= MAX_REPLY_LINKS)
+        .ok_or(TooManyLinks)
 }
 
 /// A 64-bit ID whose only parents are the 128-bit IDs that end in it is never a constant.

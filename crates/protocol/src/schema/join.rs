@@ -76,6 +76,7 @@ tag_enum!(LinkRequest {
         1: parents,
         2: child_ranks
     },
+    4: SampledParents { 1: rank, 2: sample },
 });
 tag_struct!(LinkReply {
     1: links,

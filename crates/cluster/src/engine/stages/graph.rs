@@ -3,6 +3,8 @@
 use super::estimates::{link_for_sample, select_sample};
 use super::growing_ranges::join_longest_range;
 use super::joins::{JoinPage, count_candidates};
+use super::links::Links;
+use super::sample_links::link_sample;
 use super::selections::{Selections, count_tuples, prepare_join};
 use super::span_matches::join_with_spans;
 use super::traces::finish_count;
@@ -74,8 +76,8 @@ pub(super) async fn join_sample(
     if source_count <= MAX_EXACT_TRACES && overrides.sample_bits.is_none() {
         return None;
     }
-    let links = link_for_sample(pass, pattern, counted, false).await?;
     let probe = counted.measure_volume(pass, pattern).plan_sample(overrides);
+    let (links, linked_bits) = find_sample_links(pass, pattern, counted, probe.0).await?;
     let mut selections = select_sample(pass, pattern, (counted, links), probe, false).await;
     let mut trace_count = u64::MAX;
     if overrides.sample_bits.is_none() {
@@ -87,8 +89,11 @@ pub(super) async fn join_sample(
         let sample = choose_sample(trace_count)?;
         if sample != probe.0 {
             let plan = (sample, counted.count_tuples() >> sample.bits);
-            selections =
-                select_sample(pass, pattern, (counted, selections.links), plan, false).await;
+            let links = match sample.bits >= linked_bits {
+                true => selections.links,
+                false => find_sample_links(pass, pattern, counted, sample).await?.0,
+            };
+            selections = select_sample(pass, pattern, (counted, links), plan, false).await;
         }
     }
     let page = join_with_spans(pass, &mut selections).await.ok()?;
@@ -106,6 +111,19 @@ pub(super) async fn join_sample(
         && trace_count <= max_count
         && !pass.context.is_due();
     (!is_exact_feasible).then_some((selections, page))
+}
+
+/// The links for `sample`, and the bits of the largest sample that they serve.
+async fn find_sample_links(
+    pass: &mut Pass<'_>,
+    pattern: &Pattern,
+    counted: &Selections,
+    sample: TraceSample,
+) -> Option<(Links, u8)> {
+    match link_sample(pass, counted, sample).await {
+        Some(links) => Some((links, sample.bits)),
+        None => Some((link_for_sample(pass, pattern, counted, false).await?, 0)),
+    }
 }
 
 /// Whether `sample` can have `count` of at most [`MAX_EXACT_TRACES`] traces, within five standard deviations.

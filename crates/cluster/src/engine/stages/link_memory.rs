@@ -2,7 +2,7 @@
 //!
 //! A node first lists its IDs with the memory that is free. A query that lacks some waits on the lowest such node, and
 //! meanwhile holds link memory only on lower ones, so no two queries wait for each other. A node serves its waiters in
-//! the order of their ranks. The same holds for a node that has no memory for the links that owners pull or send.
+//! the order of their ranks. The same holds for a node that has no memory for the links that owners pull, or that it is sent.
 
 use super::selections::Selections;
 use crate::engine::pass::Pass;
@@ -20,14 +20,17 @@ use insitu_query::ids::RankMask;
 use std::collections::BTreeMap;
 use tokio::time::Instant;
 
-/// A node that still refuses a call of an owner after this many waits is lost, since its links may never fit.
+/// A node that still refuses links or a call of an owner after this many waits is lost, since its links may never fit.
 const MAX_NODE_WAITS: usize = 2;
 /// The same for the waits on all nodes.
 const MAX_WAITS: usize = 5;
 /// A node with pairs is awaited for the memory of at most this many IDs, which leaves room for its read and for an owner.
 const MAX_PAIR_NODE_IDS: u64 = 1_000_000;
 
-/// The attempts to link a selection on owners.
+/// A node with fewer IDs than the refusing one, divided by this, probably has the memory for their links.
+const AWAITED_LIST_DIVISOR: u64 = 8;
+
+/// The attempts to link a selection.
 pub(super) struct LinkRetries {
     end: Instant,
     awaited_nodes: Vec<NodeIndex>,
@@ -69,9 +72,7 @@ impl LinkRetries {
             pass.calls.needs_link_filters = true;
             return;
         }
-        self.awaited_nodes.push(node);
-        let wait_count = self.awaited_nodes.iter().filter(|&&it| it == node).count();
-        self.has_next_attempt = wait_count < MAX_NODE_WAITS && self.awaited_nodes.len() < MAX_WAITS;
+        let wait_count = self.add_wait(node);
         let list = lists.iter().find(|list| list.node == node);
         let listed_count = list.map_or(0, |list| list.count);
         // The memory of an ID holds two links of a pack.
@@ -85,6 +86,38 @@ impl LinkRetries {
         };
         let id_counts = list_id_counts(pass, lists, (node, awaited_count));
         replace_link_memory(pass, id_counts, Some(listed_count), self.end).await;
+    }
+
+    /// Waits for the memory of the coordinator's `link_count` links on `node`, and then on each higher node of `lists`
+    /// that would be the next to refuse them.
+    pub async fn wait_for_sent_links(
+        &mut self,
+        pass: &mut Pass<'_>,
+        node: NodeIndex,
+        lists: &[KeylessIds],
+        link_count: u64,
+    ) {
+        self.add_wait(node);
+        let from_node = &lists[lists.partition_point(|list| list.node < node)..];
+        let min_count = from_node.first().map_or(0, |list| list.count) / AWAITED_LIST_DIVISOR;
+        for list in from_node.iter().filter(|list| list.count >= min_count) {
+            // A node that could not list its IDs gets only the links of a source step.
+            let listed_count = list.count * u64::from(list.count <= list.max_count);
+            let awaited = (list.node, link_count.max(listed_count));
+            let id_counts = match list.node == node {
+                true => list_id_counts(pass, lists, awaited),
+                false => vec![awaited],
+            };
+            replace_link_memory(pass, id_counts, Some(listed_count), self.end).await;
+        }
+    }
+
+    /// Returns the number of waits on `node`.
+    fn add_wait(&mut self, node: NodeIndex) -> usize {
+        self.awaited_nodes.push(node);
+        let wait_count = self.awaited_nodes.iter().filter(|&&it| it == node).count();
+        self.has_next_attempt = wait_count < MAX_NODE_WAITS && self.awaited_nodes.len() < MAX_WAITS;
+        wait_count
     }
 }
 

@@ -15,14 +15,14 @@ use crate::engine::planner::{
     MAX_SOURCE_TUPLES, is_source_rare, plan_link_shuffle, plan_link_transfer,
     should_link_from_source,
 };
-use crate::leaf::{IdPartition, Operator, SelectionKey};
+use crate::leaf::{IdPartition, Operator, Reply, SelectionKey};
 use crate::operators::add_links::AddLinks;
 use crate::operators::find_links::{FindLinks, decode_link_frames};
 use crate::operators::join_partition::borrow_batches;
 use crate::operators::link_partition::{LinkPartition, ListedIds};
 use crate::operators::list_keyless_ids::{KeylessIds, ListKeylessIds};
 use crate::operators::read_tuples::ReadTuples;
-use crate::operators::select_tuples::SelectTuples;
+use crate::operators::select_tuples::{NodeTuples, SelectTuples};
 use bytes::Bytes;
 use foldhash::HashSet;
 use insitu_join::links::{
@@ -103,17 +103,25 @@ pub(super) async fn link_tuples(
         };
         pass.summary.decisions.truncate(decision_count);
         pass.manifest.deferred_constant = None;
-        retries.prepare_retry(pass, node, &lists).await;
+        let sent_links = std::mem::take(&mut selections.links).graph;
+        match sent_links.list_links().count() {
+            0 => retries.prepare_retry(pass, node, &lists).await,
+            count => {
+                retries
+                    .wait_for_sent_links(pass, node, &lists, count as u64)
+                    .await
+            }
+        }
         selections.retain_counted(&pass.manifest);
     }
 }
 
-/// The lowest node that has refused a call of an owner in this attempt.
+/// The lowest node that has refused links or a call of an owner in this attempt.
 fn find_refusing_node(pass: &Pass<'_>) -> Option<NodeIndex> {
     pass.calls.link_refusals.iter().flatten().copied().min()
 }
 
-/// If a node refuses a call of an owner, it links no tuple, and returns that node and the lists of IDs.
+/// If a node refuses links or a call of an owner, it links no tuple, and returns that node and the lists of IDs.
 async fn try_link_tuples(
     pass: &mut Pass<'_>,
     selections: &mut Selections,
@@ -441,10 +449,8 @@ async fn send_links(
     graph: LinkGraph,
 ) {
     let key = selections.key;
-    let link_set = foldhash::quality::FixedState::default().hash_one((key, &arguments));
+    let link_set = compute_link_set(key, &arguments);
     selections.links.graph = graph;
-    // A node keeps only its latest sets.
-    pass.calls.last_link_round = None;
     let select = assign_link_set(
         pass,
         selections,
@@ -458,10 +464,33 @@ async fn send_links(
         select: Some(select),
         has_listed_ids: !selections.links.is_from_source,
     };
+    if let Some(reply) = gather_added_links(pass, operator, arguments).await {
+        selections.replace_linked(reply);
+    }
+}
+
+/// The [`SelectionKey::link_set`] of the links in `arguments`.
+pub(super) fn compute_link_set(key: SelectionKey, arguments: &BTreeMap<NodeIndex, Bytes>) -> u64 {
+    foldhash::quality::FixedState::default().hash_one((key, arguments))
+}
+
+/// `None` if a node has no memory for its links, and [`crate::engine::calls::Calls::link_refusals`] keeps it in the query.
+pub(super) async fn gather_added_links(
+    pass: &mut Pass<'_>,
+    operator: AddLinks,
+    arguments: BTreeMap<NodeIndex, Bytes>,
+) -> Option<Reply<Vec<NodeTuples>>> {
+    // A node keeps only its latest sets.
+    pass.calls.last_link_round = None;
     let task = pass.encode_task(&operator);
     (pass.calls).expire_calls(|other| other.tag == AddLinks::TAG && *other != task);
-    let reply = pass.gather(operator, arguments).await;
-    selections.replace_linked(reply);
+    let (reply, _, unanswered) = pass.gather_available(operator, arguments, |_| false).await;
+    for node in unanswered {
+        if !(pass.calls.link_refusals.iter().flatten()).any(|&refusing| refusing == node) {
+            pass.remove_node(node);
+        }
+    }
+    find_refusing_node(pass).is_none().then_some(reply)
 }
 
 /// The reply to `request`, and the nodes that have sent links. Flags the result if it needs the links of a constant.
@@ -500,7 +529,7 @@ pub(super) async fn find_links<const IS_FOR_FETCH: bool>(
 
 /// One round on the nodes that `request` is for. The links that the join has used hold even if their pairs' node is
 /// lost, so then the round also asks the nodes that hold them.
-async fn gather_links<const IS_FOR_FETCH: bool>(
+pub(super) async fn gather_links<const IS_FOR_FETCH: bool>(
     pass: &mut Pass<'_>,
     request: LinkRequest,
     window: Window,

@@ -20,6 +20,7 @@ mod newest_range;
 mod prefetch;
 mod read_ranges;
 mod resumption;
+mod sample_links;
 mod selections;
 mod span_matches;
 mod span_pages;
