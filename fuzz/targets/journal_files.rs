@@ -66,7 +66,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, u16, Vec<(u16, Vec<u8>)>)| {
         return;
     };
     let mut table = EntryTable::new(header);
-    table.extend(&file, header, || ()).unwrap();
+    (table.extend(&file, header, |_, _| Default::default(), || ())).unwrap();
     let mut text = vec![0; table.get_text_length() as usize];
     let has_loss = !table.get_losses().is_empty();
     let mut reader = TextReader::new(Arc::new(table));

@@ -14,3 +14,9 @@
 
 **Two readings.** Otherwise the second logger's record has the bytes of the first's with a payload `time`, which is bug 603 and needs only one logger. No rule can date both,
 so the event is undecided: see [choice-of-a-time.md](../design/choice-of-a-time.md).
+
+## A second logger in a busy log
+
+A record is now undecided if its time is over a minute from the previous event, while another field with a logger's name is at most 10 s after that, and the file's first records have only the first field.
+The event keeps its reading, since a pause with a payload of the previous record's time has the same bytes. In a quiet log only the next record shows which time fits, and the reader does not look ahead: that part stays open.
+Tests: `time_that_leaves_a_busy_log_is_undecided_if_another_field_fits`, the script, and `known_issue_1310_…`.

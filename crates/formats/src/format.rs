@@ -4,10 +4,10 @@ use crate::context::{FileContext, FileLayout};
 use crate::fields::added::AddedFields;
 use crate::path::find_path_date;
 use crate::tables::layouts::RECOGNISED_FORMATS;
-use crate::time::clock::DateOrder;
+use crate::time::clock::{Clock, DateOrder, ReadState};
 use crate::time::suffix::parse_offset;
-use crate::time::timestamp::MICROS_PER_SECOND;
-use crate::{Micros, Role};
+use crate::time::timestamp::{MICROS_PER_SECOND, Timestamp, Zone};
+use crate::{Event, Micros, Role};
 use jiff::tz::TimeZone;
 use regex::bytes::Regex;
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Changes whenever the same bytes would give other events. An index of another version counts as absent.
-pub const PARSER_VERSION: u32 = 39;
+pub const PARSER_VERSION: u32 = 40;
 
 const CANONICAL_NAMES: [(&str, Role); 8] = [
     ("time", Role::Time),
@@ -312,6 +312,15 @@ impl Format {
         self.context.layout.time_evidence.are_duplicates_usual
             && self.has_sampled_times(true)
             && !self.has_configured_zone
+    }
+
+    /// How far `event` moves if its timestamp is in the source's zone, and not in the one that a shipper's time implies.
+    pub fn measure_inferred_zone(&self, event: &Event<'_>) -> Option<Micros> {
+        self.has_inferred_zone().then_some(())?;
+        let field = event.fields().find(|field| field.role == Role::Time)?;
+        let timestamp = Timestamp::parse_value(field.value).filter(|it| it.zone == Zone::Absent)?;
+        let mut clock = Clock::new(self, event.time, ReadState::default());
+        Some(clock.peek_time(timestamp)? - event.time)
     }
 
     /// The name of the zone of timestamps that state none.

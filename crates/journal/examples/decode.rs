@@ -13,7 +13,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let file = std::fs::File::open(&path)?;
         let header = Header::read(&file)?;
         let mut table = EntryTable::new(header);
-        table.extend(&file, header, |_| Default::default(), || ())?;
+        table.extend(&file, header, |_, _| Default::default(), || ())?;
         for loss in table.get_losses() {
             eprintln!("{path}: {loss:?}");
         }

@@ -141,7 +141,7 @@ impl LossTracker {
         &mut self,
         encoder: &LineEncoder,
         position: EntryPosition,
-        get_limit: impl Fn(&str) -> RateLimit,
+        get_limit: impl Fn(&str, Micros) -> RateLimit,
     ) {
         let source_time = (encoder.get_string(KnownField::SourceTime))
             .and_then(|digits| str::from_utf8(digits).ok()?.parse().ok())
@@ -203,7 +203,7 @@ impl LossTracker {
             self.vacuum_time = position.received;
         }
         if idle_time >= MIN_PAUSE || burst.entry_count.is_multiple_of(LIMIT_CHECK_SPACING) {
-            let limit = get_limit(&burst.unit);
+            let limit = get_limit(&burst.unit, position.received);
             // A unit may have stopped since it wrote this entry.
             if limit.is_of_unit
                 || !burst.limit.is_of_unit
@@ -367,6 +367,7 @@ impl Burst {
             doubt_time,
             times: self.last_source_time - MAX_QUEUE_DELAY..end.saturating_add(1),
             cause: LossCause::Limit,
+            // A follower recognises this loss by its words, as one that a later entry can refute.
             detail: format!(
                 "{} has reached journald's rate limit of {} messages, so later ones may have been dropped without a report; see RateLimitBurst in journald.conf",
                 self.unit, limit.burst

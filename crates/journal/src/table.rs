@@ -105,12 +105,12 @@ impl EntryTable {
     }
 
     /// Examines the further entries that `header` counts. The table's header must [be able to precede](Header::can_precede)
-    /// it. `get_limit` takes a unit's name. `report_progress` is called about once a millisecond. Only I/O fails.
+    /// it. `get_limit` takes a unit's name and an entry's time. `report_progress` is called about once a millisecond. Only I/O fails.
     pub fn extend(
         &mut self,
         file: &dyn ReadAt,
         header: Header,
-        get_limit: impl Fn(&str) -> RateLimit,
+        get_limit: impl Fn(&str, Micros) -> RateLimit,
         report_progress: impl Fn(),
     ) -> std::io::Result<()> {
         self.header = header;
@@ -145,7 +145,7 @@ impl EntryTable {
         encoder: &mut LineEncoder,
         offset: u64,
         last_offset: u64,
-        get_limit: impl Fn(&str) -> RateLimit,
+        get_limit: impl Fn(&str, Micros) -> RateLimit,
     ) -> std::io::Result<()> {
         let (index, start) = (self.entry_count, self.text_length);
         let result: Result<_> = match self.last_entry.is_none_or(|last| last.0 < offset) {

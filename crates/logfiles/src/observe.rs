@@ -10,7 +10,7 @@ use crate::file::{LogFile, has_data_before};
 use crate::fingerprint::Fingerprint;
 use crate::identity::{Identity, SourceRules};
 use crate::mounts::{MountGuard, MountTable, Mounts};
-use crate::names::{NameRank, strip_compression};
+use crate::names::{NameRank, is_temporary_name, strip_compression};
 use crate::pattern::Pattern;
 use crate::reconcile::{CatalogState, StreamState};
 use crate::screening::{FileKind, is_shredded, screen_file};
@@ -452,13 +452,23 @@ pub(crate) fn read_clock() -> i64 {
 /// Whether a compressor may have written `archive` from `source`. It is then no older than that content, and a live file is
 /// not left beside its finished archive.
 fn may_be_source_of(source: ObservedFile<'_>, archive: &Member) -> bool {
+    const MAX_ARCHIVE_HEADER_BYTES: u64 = 64;
     let source_stamp = source.fingerprint.stamp;
-    have_same_base_name(&source.member.real_path, &archive.real_path)
+    // Logback renames the source to the archive's base name, a number and `.tmp`.
+    let source_name = source.member.get_name();
+    let is_temporary = is_temporary_name(source_name)
+        && source.member.real_path.parent() == archive.real_path.parent()
+        && (source_name.as_encoded_bytes()).starts_with(strip_compression(archive.get_name()));
+    (is_temporary || have_same_base_name(&source.member.real_path, &archive.real_path))
         && Stamp::read(&archive.real_path).is_ok_and(|stamp| {
             (source_stamp.born.zip(stamp.born)).is_none_or(|(source, archive)| source <= archive)
                 && source_stamp.modified
                     <= stamp.modified.saturating_add(MODIFICATION_TIME_RESOLUTION)
-                && (source.member.rank != NameRank::Live || stamp.is_recent())
+                && (stamp.is_recent()
+                    || match is_temporary {
+                        true => stamp.size <= MAX_ARCHIVE_HEADER_BYTES,
+                        false => source.member.rank != NameRank::Live,
+                    })
         })
 }
 

@@ -182,6 +182,8 @@ pub struct PrefixedTraceback {
     time_range: Range<usize>,
     /// A record precedes the traceback, and a logger's timestamp is in `prefix`.
     has_record: bool,
+    /// `prefix` has a level, so it may be the header of a record whose message is the traceback.
+    has_level: bool,
     /// A frame had `prefix`. A logger whose message is a traceback puts it before the first line alone.
     has_frame: bool,
     /// The exception line, which is not indented, has been seen.
@@ -222,12 +224,22 @@ impl PrefixedTraceback {
         is_same_record.then(|| PrefixedTraceback {
             prefix: prefix.to_vec(),
             has_record: head != line && !time_range.is_empty(),
+            has_level: Header::parse(prefix, rules).level.is_some(),
             has_frame: false,
             time_range,
             has_exception: false,
             announces_traceback: false,
             has_ended: false,
         })
+    }
+
+    pub fn may_be_message(&self) -> bool {
+        self.has_level && self.has_record
+    }
+
+    /// Whether a frame has shown that a traceback which [may be a message](Self::may_be_message) is none.
+    pub fn is_confirmed(&self) -> bool {
+        self.may_be_message() && self.has_frame
     }
 
     pub fn has_exception(&self) -> bool {

@@ -3,12 +3,13 @@
 use crate::EnvelopeFormat;
 use crate::framing::continuation::{
     Classifier, MAX_BURST_DURATION, MAX_WRITE_DURATION, Membership, MultilineState,
-    is_obvious_boundary, is_written_together,
+    is_obvious_boundary, is_structured, is_written_together,
 };
 use crate::framing::envelope::Envelope;
 use crate::framing::interleaved::{MAX_FAILURE_GAP_LINES, MAX_GAP_LINES};
 use crate::framing::line::{Ending, Line, trim_line};
 use crate::limits::MAX_FRAME_BYTES;
+use crate::structured::json_scanner::Scalar;
 
 /// How many events of one stream share a frame with a line of the other stream that is never finished.
 const MAX_INTERLEAVED_EVENTS: usize = 256;
@@ -30,10 +31,21 @@ pub(super) struct OpenEvent<'a> {
     pub multiline: Option<MultilineState>,
     /// The decoded pieces of its first line, if that has several. It is empty otherwise.
     joined_head: Vec<u8>,
+    /// A later line that starts as a JSON or logfmt record and awaits its last piece, without which it cannot be parsed.
+    split_line: Option<Box<SplitLine<'a>>>,
     /// The end of a line that is known to be a member, and with it the stream's lines before it.
     known_end: usize,
     /// Its last lines are members only if a later one is.
     pub is_tentative: bool,
+}
+
+#[derive(Clone)]
+struct SplitLine<'a> {
+    /// The last piece of the line before it.
+    previous: Envelope<'a>,
+    first: Envelope<'a>,
+    /// Its decoded pieces so far.
+    text: Vec<u8>,
 }
 
 /// The events of one frame.
@@ -203,6 +215,7 @@ impl<'a> OpenEvent<'a> {
             last: first.envelope,
             multiline: None,
             joined_head: Vec::new(),
+            split_line: None,
             known_end: 0,
             is_tentative: false,
         }
@@ -228,6 +241,9 @@ impl<'a> OpenEvent<'a> {
                 || next.format == EnvelopeFormat::Cri
                     && is_written_together(&self.last, next, MAX_BURST_DURATION);
             match is_same_write || !classifier.restarts_output(head, next.content) {
+                true if self.split_line.is_some() => {
+                    return self.extend_split_line(next, classifier);
+                }
                 true if self.is_tentative => Membership::Tentative,
                 is_member => is_member.into(),
             }
@@ -239,6 +255,13 @@ impl<'a> OpenEvent<'a> {
             )
         {
             Membership::Unrelated
+        } else if next.is_partial && is_structured(next.content.text) {
+            self.split_line = Some(Box::new(SplitLine {
+                previous: self.last,
+                first: *next,
+                text: Vec::new(),
+            }));
+            return self.extend_split_line(next, classifier);
         } else {
             classifier.continues_output(
                 &mut self.multiline,
@@ -256,5 +279,31 @@ impl<'a> OpenEvent<'a> {
             self.last = *next;
         }
         membership
+    }
+
+    /// Adds `next` to [`Self::split_line`], and classifies that line after its last piece.
+    #[cold]
+    fn extend_split_line(
+        &mut self,
+        next: &Envelope<'a>,
+        classifier: &mut Classifier,
+    ) -> Membership {
+        self.last = *next;
+        if let Some(line) = &mut self.split_line {
+            classifier.append_output(&mut line.text, next.content);
+        }
+        let Some(line) = self.split_line.take_if(|_| !next.is_partial) else {
+            return Membership::Tentative;
+        };
+        let mut whole = line.first;
+        whole.content = Scalar {
+            text: &line.text,
+            has_escape: false,
+        };
+        classifier.continues_output(
+            &mut self.multiline,
+            [&self.first.envelope, &line.previous, &whole],
+            &self.joined_head,
+        )
     }
 }

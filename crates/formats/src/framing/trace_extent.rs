@@ -8,10 +8,11 @@ use crate::framing::stack_trace::{
     is_numbered_frame, is_trace_line, is_trace_start, mentions_failure,
 };
 use crate::framing::{repeated_header, wrapped};
-use crate::scan::{find_any, is_blank};
+use crate::scan::{find_any, is_blank, parse_decimal, skip_while};
 use crate::tables::records::{
-    CAUSE_PREFIXES, CAUSE_STEMS, GROUP_TRACEBACK, INCIDENT_STEMS, REMOTE_STEMS, START_UP_STEMS,
-    SUPPRESSED_PREFIX, TRACEBACK, TRACEBACK_FRAME, TRACEBACK_QUOTE,
+    CAUSE_PREFIXES, CAUSE_STEMS, GROUP_TRACEBACK, INCIDENT_STEMS, LIST_NOUNS, PARTIAL_COUNT_WORDS,
+    REMOTE_STEMS, START_UP_STEMS, SUPPRESSED_PREFIX, TRACEBACK, TRACEBACK_FRAME, TRACEBACK_QUOTE,
+    XML_LEVEL_TAGS, XML_TIME_TAG,
 };
 use crate::tables::{equals_any, starts_with_any};
 use crate::text::header::parse_level_line;
@@ -98,6 +99,23 @@ pub fn announces_trace(line: &[u8]) -> bool {
         || has_stem(line, &INCIDENT_STEMS)
 }
 
+/// The number of stack traces that the record `line` may list, as after `2 attempts have failed`. It is 0 without one.
+pub fn find_stated_trace_count(line: &[u8]) -> u8 {
+    const MAX_COUNT: u64 = 32;
+    let line = line.to_ascii_lowercase();
+    let words = line.split(|byte| b" (),".contains(byte));
+    let words = Vec::from_iter(words.filter(|word| !word.is_empty()));
+    let counts = words.array_windows().filter_map(|[before, count, noun]| {
+        let noun = &noun[..skip_while(noun, 0, |byte| byte.is_ascii_alphabetic())];
+        parse_decimal(count).filter(|&count| {
+            count <= MAX_COUNT
+                && equals_any(noun, &LIST_NOUNS)
+                && !equals_any(before, &PARTIAL_COUNT_WORDS)
+        })
+    });
+    counts.max().unwrap_or(0) as u8
+}
+
 impl TracePhase {
     /// The phase after the event's next `line`.
     #[inline]
@@ -141,6 +159,14 @@ impl TracePhase {
     }
 }
 
+/// The content of `line`, if that is the element with the level of an XML record.
+fn find_xml_level(line: &[u8]) -> Option<&[u8]> {
+    let [start, end] = XML_LEVEL_TAGS.map(str::as_bytes);
+    line.trim_ascii_start()
+        .strip_prefix(start)?
+        .strip_suffix(end)
+}
+
 /// Reviews the level of `record`, whose `text` has several lines. With a stack trace, an event without a level is an error.
 /// After a record below `warn` about a start-up, the stack trace may be an error that no logger has written.
 #[inline(never)]
@@ -167,6 +193,14 @@ pub fn review_level(record: &mut Record<'_>, format: &Format, text: &[u8]) {
         && lacks_level(record)
         && !may_start_trace(head)
         && let Some((level, name)) = lines.clone().nth(1).and_then(parse_level_line)
+    {
+        record.add_level(arena.alloc_slice_copy(name), level, rank);
+        return;
+    }
+    if head.trim_ascii_start().starts_with(XML_TIME_TAG.as_bytes())
+        && lacks_level(record)
+        && let Some(name) = lines.clone().find_map(find_xml_level)
+        && let Some(level) = Level::parse(name)
     {
         record.add_level(arena.alloc_slice_copy(name), level, rank);
         return;

@@ -217,7 +217,7 @@ impl<'a> Entry<'a> for WrappedLine<'a> {
         // A function of Go looks like a message such as `cache.miss`, so only its frame is evidence.
         let is_function =
             output.first().is_some_and(u8::is_ascii_lowercase) && !state.has_python_traceback();
-        (is_confirmed || may_be_evidence(self.bytes, file))
+        (is_confirmed || state.has_confirmed_traceback() || may_be_evidence(self.bytes, file))
             && (state.has_frame() && !is_function
                 || state.has_prefixed_trace()
                 || stack_trace::is_trace_start(output)

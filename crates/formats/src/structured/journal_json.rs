@@ -10,7 +10,8 @@ use crate::parse::{add_logged_fields, add_message_fields};
 use crate::scan::{find_any, parse_decimal};
 use crate::structured::json_scanner::{Scalar, Scanner};
 use crate::structured::{json, logfmt};
-use crate::{Format, LineFormat, Role};
+use crate::tables::equals_any;
+use crate::{Field, Format, LineFormat, Role};
 use bumpalo::Bump;
 use memchr::memmem::Finder;
 use std::ops::Range;
@@ -19,6 +20,15 @@ use std::sync::LazyLock;
 const CURSOR_START: &[u8] = br#"{"__CURSOR":"s="#;
 const TIME_START: &[u8] = br#"","__REALTIME_TIMESTAMP":""#;
 const MONOTONIC_START: &[u8] = br#"","__MONOTONIC_TIMESTAMP":""#;
+/// The further fields that `journalctl --unit` and `--user-unit` match. A filter on `unit` matches `UNIT` by its name.
+const OTHER_UNIT_NAMES: [&str; 6] = [
+    "COREDUMP_UNIT",
+    "COREDUMP_USER_UNIT",
+    "OBJECT_SYSTEMD_UNIT",
+    "OBJECT_SYSTEMD_USER_UNIT",
+    "USER_UNIT",
+    "_SYSTEMD_USER_UNIT",
+];
 
 /// The members that [`find_value`] finds.
 #[derive(Clone, Copy)]
@@ -217,6 +227,20 @@ pub fn add_entries<'a>(record: &mut Record<'a>, format: &'a Format, text: &'a [u
         trace_extent::review_level(record, format, text);
     }
     record.add_alias("unit", "_SYSTEMD_UNIT");
+    for index in 0..entry_count {
+        let field = record.fields[index];
+        if field.name.ends_with(b"_UNIT")
+            && equals_any(field.name, &OTHER_UNIT_NAMES)
+            && !record.is_full()
+        {
+            // Filters match it. Aggregates take the writer's unit, since this one is not derived.
+            record.fields.push(Field {
+                name: b"unit",
+                name_id: record.names.look_up(b"unit").meaning.name_id,
+                ..field
+            });
+        }
+    }
 }
 
 /// Every line of a service's output has the priority 6 unless it asks for another, and every line of a container's has that of

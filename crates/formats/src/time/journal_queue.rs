@@ -3,6 +3,7 @@
 //! journald reads its sockets in turn, so a journal file has the entries of one socket in the order in which they were
 //! written, and those of two sockets in any order. An entry of stdout has only the time of its receipt. It was written
 //! after all entries that journald had received a whole turn earlier, however long journald was paused before that.
+//! journald reads its clock before it reads the socket, so the entry can also have been written shortly after that time.
 
 use crate::Micros;
 use serde::{Deserialize, Serialize};
@@ -11,6 +12,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The assumed bound of the time in which journald reads each socket that has data once.
 const MAX_TURN_DURATION: Micros = 10_000;
+/// The assumed bound of the time from journald's reading of its clock to that of a socket.
+const MAX_READ_DURATION: Micros = 2_000;
 /// Delays below this count as 0, which keeps the entries of a prompt journald in one shape of the index.
 const DELAY_UNIT: Micros = 1_000;
 /// All senders of one of these transports share a socket.
@@ -75,7 +78,8 @@ impl JournalQueue {
     #[inline]
     pub fn get_max_delay(self) -> Micros {
         match self.get_bits() >> DELAY_SHIFT & 31 {
-            bit_length @ 1.. if !self.has_receipt_time() => DELAY_UNIT << bit_length,
+            _ if self.has_receipt_time() => MAX_READ_DURATION,
+            bit_length @ 1.. => DELAY_UNIT << bit_length,
             _ => 0,
         }
     }

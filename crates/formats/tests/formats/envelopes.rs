@@ -606,11 +606,40 @@ fn remote_and_suppressed_stack_traces_stay_in_their_record() {
     }
 }
 
+/// Bug 2233.
+#[test]
+fn a_record_keeps_the_number_of_stack_traces_that_it_states() {
+    for (message, trace_count, event_count) in [
+        ("2 attempts have failed", 2, 1),
+        ("3 errors occurred:", 3, 1),
+        ("Multiple Failures (3 failures)", 3, 1),
+        ("2 attempts have failed", 4, 3),
+        ("3 attempts have failed", 2, 2),
+        ("gave up after 2 attempts", 2, 2),
+        ("1 of 2 attempts failed", 2, 2),
+        ("2 orders have failed", 2, 2),
+    ] {
+        for trace in [STACK_TRACES[0][0], STACK_TRACES[1][0], STACK_TRACES[2][0]] {
+            let traces = format!("{trace}\n").repeat(trace_count);
+            for log in list_logs(&format!("2024-03-05 10:00:00,000 WARN {message}\n{traces}")) {
+                assert_eq!(read(&log).len(), event_count, "{log}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_count_in_the_message_of_an_exception_joins_no_stack_traces() {
+    for log in list_logs(&"a.BindException: 2 errors\n\tat a.B.c(B.java:7)\n".repeat(4)) {
+        assert_eq!(count_lines(&log), [2; 4], "{log}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "the second stack trace is an event")]
-fn known_issue_2233_a_warning_keeps_the_stack_traces_of_its_attempts() {
+fn known_issue_2233_a_warning_keeps_stack_traces_whose_number_it_does_not_state() {
     let java = STACK_TRACES[0][0];
-    let log = format!("2024-03-05 10:00:00,000 WARN 2 attempts have failed\n{java}\n{java}\n");
+    let log = format!("2024-03-05 10:00:00,000 WARN all attempts have failed\n{java}\n{java}\n");
     assert_eq!(read(&log).len(), 1, "the second stack trace is an event");
 }
 
@@ -678,10 +707,85 @@ fn a_prefixed_traceback_absorbs_no_later_line_with_its_prefix() {
     }
 }
 
+/// Bug 2234.
 #[test]
-#[should_panic(expected = "the error joins the record before it")]
-fn known_issue_2234_a_logged_traceback_with_the_time_of_the_previous_record_is_an_event() {
-    let (time, python) = ("2024-03-05 10:00:00", STACK_TRACES[1][0]);
-    let log = format!("{time} INFO shipped\n{time} ERROR {python}\n");
-    assert_eq!(read(&log).len(), 2, "the error joins the record before it");
+fn a_logged_traceback_with_the_time_of_the_previous_record_is_an_event() {
+    let python = STACK_TRACES[1][0];
+    for layout in ["LEVEL", "- shop - LEVEL -", "2931 LEVEL nova.compute"] {
+        let format_header =
+            |level| format!("2024-03-05 10:00:00 {}", layout.replace("LEVEL", level));
+        for (level, name) in [("INFO", "info"), ("ERROR", "error")] {
+            let (head, header) = (format_header(level), format_header("ERROR"));
+            for log in list_logs(&format!("{head} shipped\n{header} {python}\n{head} paid\n")) {
+                assert_eq!(count_lines(&log), [1, 4, 1], "{log}");
+                assert_eq!(list_values(&log, "level"), [name, "error", name], "{log}");
+            }
+            let lines = String::from_iter(python.lines().map(|line| format!("{header} {line}\n")));
+            for log in list_logs(&format!("{head} not shipped\n{lines}")) {
+                assert_eq!(count_lines(&log), [5], "{log}");
+            }
+        }
+    }
+}
+
+/// Bug 2567.
+#[test]
+fn a_split_line_after_an_exception_has_the_event_of_the_whole_line() {
+    let wrap_pieces: [fn(&str, bool) -> String; 2] = [
+        |piece, is_partial| {
+            format!(
+                "{:.9} stderr {} {piece}\n",
+                get_time(0),
+                ["F", "P"][usize::from(is_partial)]
+            )
+        },
+        |piece, is_partial| {
+            let members = ["", r#","CONTAINER_PARTIAL_MESSAGE":"true""#][usize::from(is_partial)];
+            format_container_entry(get_time(0), 3, members, piece)
+        },
+    ];
+    for head in [
+        "java.lang.IllegalStateException: closed",
+        "2024-03-05 10:00:00 ERROR failed:",
+    ] {
+        for line in [
+            r#"msg="slow request" body="x y x y" level=warn"#,
+            r#"query="select 1" rows=7"#,
+            r#"{"body":"x y x y","msg":"slow","level":"warn"}"#,
+        ] {
+            for (wrap, rest) in wrap_pieces
+                .iter()
+                .flat_map(|it| [(it, "paid"), (it, "\tat a.B.c(B.java:7)")])
+            {
+                let list_messages = |pieces: String| {
+                    let log = wrap(head, false) + &pieces + &wrap(rest, false);
+                    (list_values(&log, "message"), list_values(&log, "level"))
+                };
+                for index in (7..line.len() - 1).filter(|&index| !line[..index].ends_with(' ')) {
+                    let pieces = wrap(&line[..index], true) + &wrap(&line[index..], false);
+                    assert_eq!(
+                        list_messages(pieces),
+                        list_messages(wrap(line, false)),
+                        "{head} {line} {index}"
+                    );
+                }
+            }
+        }
+    }
+}
+
+/// Bug 1951.
+#[test]
+fn an_xml_record_has_the_level_of_its_element() {
+    let format_record = |level| {
+        format!(
+            "<record>\n  <date>2024-03-05T10:00:00.250Z</date>\n  <millis>1709632800250</millis>\n  <logger>a.B</logger>\n  <level>{level}</level>\n  <message>sent &lt;level&gt;</message>\n</record>\n"
+        )
+    };
+    let log = String::from_iter(["SEVERE", "INFO", "WARNING"].map(format_record));
+    let mut levels = list_values(&log, "level");
+    levels.retain(|level| level != "-");
+    assert_eq!(levels, ["error", "info", "warn"]);
+    let log = "2024-03-05 10:00:00 received\n  <level>SEVERE</level>\n";
+    assert_eq!(list_values(log, "level"), ["-"]);
 }

@@ -218,3 +218,27 @@ fn a_continuation_in_the_next_file_can_have_other_events() {
         assert_eq!(format.find_frames_end(head, false, length), None);
     }
 }
+
+/// Bug 1769.
+#[test]
+fn unit_also_has_the_unit_that_an_entry_is_about() {
+    let list_units = |members: &str| {
+        let events = read(format_entry(
+            1,
+            &format!(r#""_SYSTEMD_UNIT":"a.service",{members}"#),
+        ));
+        let fields = events[0].fields.iter().filter(|field| field.name == "unit");
+        Vec::from_iter(fields.map(|field| field.value.clone()))
+    };
+    for name in [
+        "COREDUMP_UNIT",
+        "COREDUMP_USER_UNIT",
+        "OBJECT_SYSTEMD_UNIT",
+        "_SYSTEMD_USER_UNIT",
+    ] {
+        let members = format!(r#""{name}":"b.service","MESSAGE":"dumped core""#);
+        assert_eq!(list_units(&members), ["a.service", "b.service"]);
+        let members = format!(r#""MESSAGE":"dumped core {name}=b.service""#);
+        assert_eq!(list_units(&members), ["a.service"]);
+    }
+}

@@ -66,3 +66,48 @@ fn fields_decides_two_levels_or_services() {
         assert_eq!(describe_last_event(&fields, line, line), expected);
     }
 }
+
+/// Bug 1439.
+#[test]
+fn a_tracer_outranks_only_the_name_of_an_rpc_service() {
+    for (members, expected, is_undecided) in [
+        (
+            r#""service":"shop.v1.Charges","dd.service":"payment""#,
+            "payment",
+            false,
+        ),
+        (
+            r#""dd":{"service":"payment"},"service":"shop.Charges""#,
+            "payment",
+            false,
+        ),
+        (
+            r#""service":"shop.Charges","otelServiceName":"payment""#,
+            "payment",
+            false,
+        ),
+        (
+            r#""service":"payment","dd.service":"flask""#,
+            "payment",
+            true,
+        ),
+        (
+            r#""service":"Shop.Payment","dd.service":"dotnet""#,
+            "Shop.Payment",
+            true,
+        ),
+        (
+            r#""service":"shop.Charges","svc":"payment""#,
+            "shop.Charges",
+            true,
+        ),
+        (r#""service":"shop.Charges""#, "shop.Charges", false),
+    ] {
+        let line =
+            format!(r#"{{"time":"2024-03-05T10:00:00Z","level":"info","msg":"called",{members}}}"#);
+        for event in crate::support::read(format!("{line}\n").repeat(100)) {
+            let actual = (event.service.as_deref(), !event.doubts.is_empty());
+            assert_eq!(actual, (Some(expected), is_undecided), "{line}");
+        }
+    }
+}

@@ -300,6 +300,45 @@ fn file_position_orders_only_the_entries_of_one_socket() {
     }
 }
 
+/// Bug 2481. The entries have the form and the distance of those that journald 252 has written under load.
+#[test]
+fn line_of_stdout_may_follow_an_entry_with_a_slightly_later_time() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let start = jiff::Timestamp::now().as_microsecond() - 60_000_000;
+    let mut text = String::new();
+    for (number, distance) in [(1, 4), (2, 1_500), (3, 5_000)] {
+        let (time, trace_id) = (
+            start + number * 1_000_000,
+            format!("{number}{}", &TRACE_ID[1..]),
+        );
+        let own_time = format!(r#""_SOURCE_REALTIME_TIMESTAMP":"{}""#, time + distance);
+        for (received, transport, member, word) in [
+            (time, "stdout", r#""_STREAM_ID":"1""#, "failed"),
+            (time + distance + 50, "journal", &own_time, "retry"),
+        ] {
+            text += &format!(
+                r#"{{"__CURSOR":"s=1;t={received:x}","__REALTIME_TIMESTAMP":"{received}","__MONOTONIC_TIMESTAMP":"1","_TRANSPORT":"{transport}",{member},"MESSAGE":"{word} trace_id={trace_id}"}}"#
+            );
+            text.push('\n');
+        }
+    }
+    fs::create_dir(logs.path().join("alpha")).unwrap();
+    fs::write(logs.path().join("alpha/entries.log"), text).unwrap();
+    let cluster = start_cluster(logs.path());
+    for _ in ["scanned or indexed", "indexed"] {
+        for (pattern, expected) in [
+            ("{retry} then {failed}", (2, 0)),
+            ("{failed} then {retry}", (3, 1)),
+        ] {
+            let arguments = ["traces", pattern, "--since=1h"];
+            let count = cluster.client.run_ndjson(&arguments).unwrap().summary.count;
+            assert_eq!((count.total, count.certain), expected, "{pattern}");
+        }
+        cluster.client.wait_until_indexed().unwrap();
+    }
+}
+
 #[test]
 fn damage_and_an_unknown_format_are_gaps() {
     let _machine = share_machine();

@@ -211,7 +211,9 @@ fn get_interval(event: &TraceEvent) -> (i64, i64) {
     let length = event.resolution.as_micros();
     match event.resolution {
         resolution if resolution == Resolution::Second.widen(WRITE_LEAD, 0) => (WRITE_LEAD, length),
-        Resolution::Queued(queue) if queue != create_native_queue() => (10 * MILLISECOND, length),
+        Resolution::Queued(queue) if queue != create_native_queue() => {
+            (10 * MILLISECOND, length + 2 * MILLISECOND)
+        }
         Resolution::Queued(_) => (0, length + 64 * MILLISECOND),
         Resolution::Undated(_) => (0, length + INHERITED_AGE),
         Resolution::Request(timing) => match timing.get_dating() {

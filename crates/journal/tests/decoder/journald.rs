@@ -107,7 +107,7 @@ fn the_text_of_a_file_that_is_being_written_only_grows() {
         assert!(table.get_header().can_precede(&header));
         let mut extended = table.clone();
         extended
-            .extend(&file, header, |_| Default::default(), || ())
+            .extend(&file, header, |_, _| Default::default(), || ())
             .unwrap();
         // As in the agent, a header that was read during a write gets another attempt.
         if !extended.has_skipped_entry(0) {

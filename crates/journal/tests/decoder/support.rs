@@ -15,7 +15,7 @@ pub fn read_sample(name: &str) -> Vec<u8> {
 pub fn build_table(file: &dyn ReadAt) -> Result<EntryTable, JournalError> {
     let header = Header::read(file)?;
     let mut table = EntryTable::new(header);
-    table.extend(file, header, |_| Default::default(), || ())?;
+    table.extend(file, header, |_, _| Default::default(), || ())?;
     Ok(table)
 }
 

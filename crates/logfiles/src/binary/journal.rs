@@ -126,7 +126,7 @@ fn extend_table(
         table.extend(
             file,
             header,
-            |unit| limits.get_limit(unit),
+            |unit, time| limits.get_limit(unit, time),
             || work.report_progress(),
         )?;
         Ok(table)

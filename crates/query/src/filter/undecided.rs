@@ -40,7 +40,10 @@ impl Target {
             Target::Named(name) => name,
             Target::Extracted(field) => return field.logged.may_have_excess_values(event),
             Target::Label(label) if let Origin::Field(name) = &label.0 => name,
-            Target::TraceId => return !event.more_trace_ids.is_empty(),
+            Target::TraceId => {
+                return !event.more_trace_ids.is_empty()
+                    || !event.has_trace_id && has_trace_name(event.raw);
+            }
             _ => return false,
         };
         let is_outside_arrays = LazyCell::new(|| {
@@ -71,6 +74,11 @@ impl Target {
             test: Test::Equals(Equals::new(&["", ",", ""].map(String::from))),
         })
     }
+}
+
+/// Whether `text` has a quoted name that starts with `trace`, as that of an object with a trace ID does.
+fn has_trace_name(text: &[u8]) -> bool {
+    (text.array_windows::<6>()).any(|window| window.eq_ignore_ascii_case(b"\"trace"))
 }
 
 impl Predicate {

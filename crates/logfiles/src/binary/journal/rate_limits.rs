@@ -1,8 +1,11 @@
 //! journald's rate limits on this machine, from journald.conf(5) and the units' `LogRateLimit…` settings.
 
+use crate::observe::read_clock;
 use insitu_journal::RateLimit;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -17,11 +20,20 @@ const CONFIG_DIRECTORIES: [&str; 4] = [
 /// systemd passes a running unit's settings to journald as the targets of symlinks here.
 const UNIT_DIRECTORY: &str = "run/systemd/units";
 const MAX_CACHE_AGE: Duration = Duration::from_millis(500);
+/// How long the limit of a unit that has stopped is kept for the entries that are not decoded yet, in microseconds.
+const MAX_ENDED_LIMIT_AGE: i64 = 3_600_000_000;
 
 #[derive(Default)]
 pub(super) struct RateLimits {
     default: RateLimit,
-    unit_limits: BTreeMap<String, RateLimit>,
+    unit_limits: BTreeMap<String, UnitLimit>,
+}
+
+#[derive(Clone)]
+struct UnitLimit {
+    limit: RateLimit,
+    /// From the creation of the unit's symlink to the first load that has found none, or to `i64::MAX`.
+    times: Range<i64>,
 }
 
 impl RateLimits {
@@ -33,12 +45,17 @@ impl RateLimits {
             Some(namespace) => format!("journald@{}.conf", namespace.display()),
             None => "journald.conf".to_owned(),
         };
-        if let Some((time, limits)) = CACHE.lock().get(&config_name)
+        let cached = CACHE.lock().get(&config_name).cloned();
+        if let Some((time, limits)) = &cached
             && time.elapsed() < MAX_CACHE_AGE
         {
             return limits.clone();
         }
-        let limits = Arc::new(RateLimits::load(Path::new("/"), &config_name));
+        let mut limits = RateLimits::load(Path::new("/"), &config_name);
+        if let Some((_, previous)) = cached {
+            limits.keep_ended_limits(&previous, read_clock());
+        }
+        let limits = Arc::new(limits);
         (CACHE.lock()).insert(config_name, (Instant::now(), limits.clone()));
         limits
     }
@@ -70,8 +87,14 @@ impl RateLimits {
                 && let Some((key, unit)) = setting.split_once(':')
                 && let Ok(target) = path.read_link()
                 && let Ok(value) = target.to_string_lossy().parse::<i64>()
+                && let Ok(metadata) = path.symlink_metadata()
             {
-                let limit = (limits.unit_limits.entry(unit.to_owned())).or_insert(limits.default);
+                let start = metadata.ctime() * 1_000_000 + metadata.ctime_nsec() / 1000;
+                let UnitLimit { limit, .. } = (limits.unit_limits.entry(unit.to_owned()))
+                    .or_insert(UnitLimit {
+                        limit: limits.default,
+                        times: start..i64::MAX,
+                    });
                 limit.is_of_unit = true;
                 match key {
                     "burst" => limit.burst = value.unsigned_abs(),
@@ -82,8 +105,23 @@ impl RateLimits {
         limits
     }
 
-    pub fn get_limit(&self, unit: &str) -> RateLimit {
-        *self.unit_limits.get(unit).unwrap_or(&self.default)
+    /// Adds the limits of the units that have stopped between the load of `previous` and `now`, or not long before.
+    fn keep_ended_limits(&mut self, previous: &RateLimits, now: i64) {
+        for (unit, UnitLimit { limit, times }) in &previous.unit_limits {
+            if times.end > now - MAX_ENDED_LIMIT_AGE {
+                self.unit_limits.entry(unit.clone()).or_insert(UnitLimit {
+                    limit: *limit,
+                    times: times.start..times.end.min(now),
+                });
+            }
+        }
+    }
+
+    /// The limit for an entry that journald has received at `time`.
+    pub fn get_limit(&self, unit: &str, time: i64) -> RateLimit {
+        (self.unit_limits.get(unit))
+            .filter(|it| it.times.end == i64::MAX || it.times.contains(&time))
+            .map_or(self.default, |it| it.limit)
     }
 }
 
@@ -102,6 +140,31 @@ fn parse_time_span(text: &str) -> Option<i64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Bug 2471.
+    #[test]
+    fn limit_of_a_stopped_unit_holds_for_the_entries_of_its_run() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join(UNIT_DIRECTORY);
+        let link = directory.join("log-rate-limit-burst:job.service");
+        std::fs::create_dir_all(directory).unwrap();
+        std::os::unix::fs::symlink("50000", &link).unwrap();
+        let mut limits = RateLimits::load(root.path(), "journald.conf");
+        let start = limits.unit_limits["job.service"].times.start;
+        std::fs::remove_file(link).unwrap();
+        for (elapsed, expected_burst) in [
+            (10, 50_000),
+            (20, 50_000),
+            (2 * MAX_ENDED_LIMIT_AGE, 10_000),
+        ] {
+            let previous =
+                std::mem::replace(&mut limits, RateLimits::load(root.path(), "journald.conf"));
+            limits.keep_ended_limits(&previous, start + elapsed);
+            let bursts =
+                [-1, 5, 15].map(|offset| limits.get_limit("job.service", start + offset).burst);
+            assert_eq!(bursts, [10_000, expected_burst, 10_000]);
+        }
+    }
 
     #[test]
     fn drop_ins_override_the_main_file_and_units_override_both() {
@@ -136,7 +199,7 @@ mod tests {
         ] {
             let interval = seconds * 1_000_000;
             assert_eq!(
-                RateLimits::load(root.path(), config_name).get_limit(unit),
+                RateLimits::load(root.path(), config_name).get_limit(unit, 0),
                 RateLimit {
                     interval,
                     burst,

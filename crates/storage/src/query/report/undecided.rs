@@ -191,12 +191,10 @@ impl NodeSnapshot {
         let get_fingerprint = |id: &[u8]| fingerprint_trace_id(self.shared.fingerprint_seed, id);
         self.report_excess_events(window, |_, located| {
             let event = located.event;
-            Target::TraceId.may_have_excess_values(event) && {
-                let known = HashSet::from_iter(event.trace_ids().filter_map(get_fingerprint));
-                let words = (event.raw).split(|it| !it.is_ascii_alphanumeric() && *it != b'-');
-                (words.filter_map(get_fingerprint))
-                    .any(|it| fingerprints.contains(&it) && !known.contains(&it))
-            }
+            let known = HashSet::from_iter(event.trace_ids().filter_map(get_fingerprint));
+            let words = (event.raw).split(|it| !it.is_ascii_alphanumeric() && *it != b'-');
+            (words.filter_map(get_fingerprint))
+                .any(|it| fingerprints.contains(&it) && !known.contains(&it))
         });
     }
 

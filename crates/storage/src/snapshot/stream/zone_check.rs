@@ -171,6 +171,8 @@ fn find_offset(lead: Micros, max_delay: Micros) -> Option<Micros> {
 struct LastEvent {
     time: Micros,
     is_zone_assumed: bool,
+    /// See [`insitu_formats::Format::measure_inferred_zone`].
+    inferred_shift: Option<Micros>,
     /// Its timestamp has a word that is a zone's abbreviation.
     has_abbreviation: bool,
     /// The modification time of the first listing that had it, if an earlier listing lacked it.
@@ -227,6 +229,17 @@ fn compare_times(
     if let Some(shift) = number_shift.filter(|shift| (lead + shift).abs() <= MAX_WRITE_DELAY) {
         let detail = "the number after each timestamp is read as its time zone, but the time of writing suggests that it starts the message; give the source a `pattern`";
         return Some(create_result(detail.to_owned(), shift, true));
+    }
+    // A live log is copied soon after its last event, and no log before it.
+    let is_copy_delay = |delay: Micros| (-MAX_WRITE_DELAY..HOUR).contains(&delay);
+    if let Some(shift) = (events.last()?.inferred_shift)
+        .filter(|shift| is_copy_delay(-lead - shift) && !is_copy_delay(-lead))
+    {
+        let detail = format!(
+            "the time zone is taken from the field `date`, but the time of writing suggests {}; set the source's `timezone`",
+            content.format.get_zone_name()
+        );
+        return Some(create_result(detail, shift, true));
     }
     let index = events.iter().rposition(|event| event.is_zone_assumed)?;
     let (event, next) = (events[index], events.get(index + 1));
@@ -300,9 +313,10 @@ fn read_last_events(content: &Content, work: &Arc<Work>) -> Option<Vec<LastEvent
     };
     let mut events = Vec::new();
     while !rest.is_empty() {
-        let (mut time, mut has_abbreviation) = (None, false);
+        let (mut time, mut has_abbreviation, mut inferred_shift) = (None, false, None);
         let length = parser.read(rest, true, |event| {
             time = (event.time_source == TimeSource::Own).then_some(event.time);
+            inferred_shift = content.format.measure_inferred_zone(event);
             let field = event.fields().find(|field| field.role == Role::Time);
             let words = field
                 .map_or(&[][..], |field| field.value)
@@ -316,6 +330,7 @@ fn read_last_events(content: &Content, work: &Arc<Work>) -> Option<Vec<LastEvent
         let write_time = history.get_write_time(offset + (bytes.len() - rest.len()) as u64);
         events.extend(time.map(|time| LastEvent {
             time,
+            inferred_shift,
             has_abbreviation,
             append_time: (write_time > history.get_write_time(0)).then_some(write_time),
             is_zone_assumed: parser.get_state().is_zone_assumed(),
