@@ -11,3 +11,5 @@
 - **Cost.** As for bug 2543.
 - **Test.** `queries_take_turns_for_the_links_that_the_coordinator_sends` in the simulation, and `traces/concurrent_patterns_with_retries_are_truncated.py` in tests/reproductions.
 - **Measured.** Of the script's 12 results, 7 were not `complete` in each of two runs before, and 1 in each of two runs with the fix on owners.
+- **Left.** With both fixes, the failures that were looked at named no node `missing`. But on a loaded machine 7 of 60 results were narrowed after a wait of 30 s, against 6 of 60 without the second fix, while later queries
+  took 3 to 10 s. So the bug stays open. The waiters are ordered by their user's share first, which may let later queries overtake. A simulation with unequal shares did not show that, so the order is unchanged.
