@@ -181,6 +181,14 @@ impl SpanBound<'_> {
             true => min <= *range.end() && max >= *range.start(),
             false => range.contains(&min) && range.contains(&max),
         };
+        // A descendant with whole-second timestamps may last a second longer, and this span with it.
+        let may_exceed_range = !self.is_upper
+            && max.saturating_add(SECOND) > *range.end()
+            && self.allowed.spans.iter().any(|(other, events)| {
+                self.allowed.proves_call(Call::Ancestor, name, *other)
+                    && events.iter().any(|event| event.resolution >= SECOND)
+            });
+        let verdict = verdict.map(|verdict| if may_exceed_range { Possible } else { verdict });
         verdict.filter(|_| is_match)
     }
 

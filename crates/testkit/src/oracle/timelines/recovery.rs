@@ -23,7 +23,8 @@ static RETRY_HINT: LazyLock<Regex> =
 
 /// Occurs in every line that reports a success.
 static SUCCESS_HINT: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"(?i)succe|served|\bok\b|recovered|all done|true|\b[23]\d\d\b")
+    let status = r"(status|code|completed|HTTP/[0-9.]+)\W{1,6}(true|[23]\d\d)\b";
+    Regex::new(&format!(r"(?i)succe|served|\bok\b|recovered|all done|{status}"))
         .expect("the regex is valid")
 });
 
@@ -46,10 +47,17 @@ impl Recoveries<'_> {
     pub fn list_possible(&self) -> BTreeSet<usize> {
         let mut recovered = BTreeSet::new();
         for origin in self.list_errors(0) {
+            let path = self.list_path(self.events[origin].1.span);
             if self.has_reported_success(origin) {
                 recovered.insert(origin);
+                // A caller's error that announces the retry goes with it, but must stay a marked candidate.
+                recovered.extend(self.list_errors(origin).filter(|error| {
+                    let (line, marks) = self.events[*error];
+                    marks.possible_first_error
+                        && path[1..].contains(&marks.span)
+                        && line.text.as_deref().is_some_and(may_announce_retry)
+                }));
             }
-            let path = self.list_path(self.events[origin].1.span);
             let mut failures = self.list_foreign_errors(origin).rev();
             if let Some(failure) =
                 failures.find(|failure| self.has_recovered(origin, *failure, false))
