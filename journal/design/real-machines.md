@@ -149,3 +149,7 @@ What still misses the target:
 In a later run, the undecided traces all lay within the 5 s in which the nodes' clock histories start. The generator skews each node's timestamps by up to 240 ms, but `plan.py` did not give the agents those offsets, so they
 measured clocks that had not written the logs. By those measurements the gateway had answered 70 ms before its callee's callee failed. While the node between them had no measurement yet, no order fitted, and the gap said so.
 With all three measured, the same contradiction gave a decided but different first error. On 11 local nodes, two of which started 8 s late, the query was `partial` without `--simulate-clock-offsets` and `complete` with it (one run each).
+## The limits after the speed work
+
+**The question, for the same 128 machines:** which of those four misses has the speed work ended, and which query takes an agent past 256 MB now? It is asked twice: of the
+nine broadest queries before the last fixes, to direct them, and of all queries after them.

@@ -511,6 +511,45 @@ fn oracle_rejects_an_unfounded_first_error_gap() {
 }
 
 #[test]
+#[should_panic(expected = "the oracle accepts the group of a recovered error")]
+fn known_issue_1444_oracle_rejects_the_group_of_a_recovered_error() {
+    const STEPS: [Step; 3] = [
+        ("info", "received"),
+        ("error", "timeout"),
+        ("info", "served"),
+    ];
+    let _machine = share_machine();
+    let directory = tempfile::tempdir().unwrap();
+    let mut logs = Logs::default();
+    let mut script = Script {
+        logs: &mut logs,
+        index: 0,
+        has_parent_ids: true,
+        time: 0,
+        interval: 2 * SECOND,
+        span_count: 0,
+    };
+    script.log("front", STEPS[0], false);
+    script.call("cart", &STEPS, false);
+    script.log("front", ("info", "next step"), false);
+    script.log("front", STEPS[1], true);
+    logs.write_files(directory.path());
+    let cluster = start_cluster(directory.path());
+    let mut query = Query::traces("{level:error}", ALL_TIME).with_limit(Some(0));
+    query.grouping.by = vec!["first_error.service".into()];
+    let mut answer = cluster.client.run_query(&query).unwrap();
+    let reference = Reference::open(directory.path()).unwrap();
+    reference.check_claims(&query, &answer).unwrap();
+
+    let group = (answer.rows[0].group).insert("first_error.service".into(), Some("cart".into()));
+    assert_eq!(group.flatten().as_deref(), Some("front"));
+    assert!(
+        reference.check_claims(&query, &answer).is_err(),
+        "the oracle accepts the group of a recovered error"
+    );
+}
+
+#[test]
 fn retry_succeeds_in_the_millisecond_in_which_its_caller_goes_on() {
     let _machine = share_machine();
     let directory = tempfile::tempdir().unwrap();

@@ -2,12 +2,13 @@
 deliveries delay the coordinators' heartbeats, which starts further attempts. The query gives no answer.
 
 `serve` has 72 healthy nodes behind one link of 1 Mbit/s with a queue of 2 s. A page of 1.5 MB needs 12 s on it. The
-control requests the same bytes as 19 timelines, which is below the minimum for deliveries.
+control requests the same bytes as 19 timelines, which is below the minimum for deliveries. The bug shows if two of three
+queries have no answer, although the link has carried their page five times.
 """
 
 # needs: root, tun
 # seconds: 120
-# varies: latency
+# varies: race
 
 import json
 import os
@@ -22,6 +23,7 @@ NODE_NAMES = [f"node-{index}" for index in range(72)]
 TRACE_COUNT = 19
 LINK_BYTES_PER_SECOND = 125_000
 TIMEOUT_SECONDS = 70
+MAX_MEGABYTES = 7.5
 TOKEN = "0123456789abcdef0123"
 REQUEST_PROGRAM = """
 import http.client, sys
@@ -87,17 +89,19 @@ def reproduce(is_control: bool) -> tuple[bool, str, str]:
         for _ in range(30):
             request_traces(fleet, limit)
         fleet.set_links([NODE_NAMES[0]], ["client"], is_symmetric=False, rate=LINK_BYTES_PER_SECOND)
-        observations = []
+        observations, failed_count, congested_count = [], 0, 0
         for _ in range(3):
             started, initial_bytes = time.monotonic(), fleet.count_client_bytes()
             records = request_traces(fleet, limit)
             status = records[-1].get("status", records[-1]) if records else "no answer"
             megabytes = (fleet.count_client_bytes() - initial_bytes) / 10**6
             observations.append(f"{status} after {time.monotonic() - started:.0f} s and {megabytes:.1f} MB")
-            if status != "complete":
-                break
+            failed_count += status != "complete"
+            congested_count += status != "complete" and megabytes > MAX_MEGABYTES
+        if failed_count and congested_count < 2:
+            raise RuntimeError(f"the machine's load can explain the failed queries: {observations}")
         expected = f"3 complete results, each within {TIMEOUT_SECONDS} s"
-        return status == "complete", expected, "; ".join(observations)
+        return not failed_count, expected, "; ".join(observations)
 
 
 run_reproduction(reproduce)
