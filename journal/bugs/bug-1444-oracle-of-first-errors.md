@@ -10,3 +10,4 @@
 - **A second attempt,** not kept. With `RETRY_HINT` narrowed to the words `retry` and `retrying`, seeds 5, 9 and 41 rejected a mark: the loose hint also matches the field `retry_count`, and so hides recoveries that the oracle has no rule for.
   With only `SUCCESS_HINT` narrowed, so that a number or `true` counts only after `status`, `code`, `completed` or `HTTP/`, those three seeds passed. The other users of the oracle have not been run with that.
   Seed 12 is a missing rule of the oracle (bug 2291).
+- **A third attempt** keeps that narrower `SUCCESS_HINT`. Without a timeline, the oracle still accepts the group of an error that was certainly recovered from: `known_issue_1444_oracle_rejects_the_group_of_a_recovered_error`.

@@ -24,4 +24,4 @@ since those deliveries were late, through its coordinator. That caused the next 
 both stall while the backoff applies, the query takes up to 2 s longer, and 8 s more for each further one. A failover's lines pass its coordinator.
 
 **Tests.** `hedged_attempt_does_not_subscribe_again`, `late_deliveries_suspend_subscriptions` and `hedges_back_off_while_the_client_s_link_is_congested` in the simulation, and
-`network/deliveries_congest_slow_client_link.py`. That script judges a duration of 70 s, which is close to the slowest runs, so its outcome is only printed.
+`network/deliveries_congest_slow_client_link.py`. That script fails if two of three queries have no answer after the link has carried five times their page. It did in 2 of 2 runs without the fix, and in 0 of 3 with it.

@@ -71,13 +71,24 @@
       check_mode: true
       register: insitu_pending_config
 
+    # Ansible takes a unit that systemd keeps restarting for a started one.
+    - name: Check whether the agent is ready
+      ansible.builtin.command: systemctl is-active insitu-agent
+      register: insitu_unit_state
+      check_mode: false
+      changed_when: false
+      failed_when: false
+
     # systemd returns once the agent is ready, at whichever port its config has.
-    - name: Start the agent, or restart it if its config changed
+    - name: Restart the agent if it is not ready, or if its config changed
       ansible.builtin.systemd:
         name: insitu-agent
         daemon_reload: true
         enabled: true
-        state: "{{ 'restarted' if insitu_config is changed or insitu_pending_config is changed else 'started' }}"
+        state: "{{ 'started' if insitu_is_current else 'restarted' }}"
+      vars:
+        insitu_is_current: >-
+          {{ insitu_unit_state.rc == 0 and insitu_config is not changed and insitu_pending_config is not changed }}
 
     - name: Record the config that the agent runs with
       ansible.builtin.copy: *insitu_applied_config

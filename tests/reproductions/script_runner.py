@@ -27,6 +27,7 @@ NAMESPACE_COMMAND = [
 # The programs or files of each prerequisite.
 PREREQUISITE_PATHS = {
     "alertmanager": ["prometheus-alertmanager"],
+    "ansible": ["ansible-playbook"],
     "block-device": ["mkfs.ext4", "/dev/loop-control"],
     "faketime": ["faketime"],
     "fuse": ["bindfs", "/dev/fuse"],

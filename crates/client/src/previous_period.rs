@@ -15,6 +15,9 @@ use insitu_query::time::{MILLISECOND, SECOND, Window, format_duration, get_curre
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+/// A smaller difference between the client's clock and the coordinator's does not mark an earlier period.
+const MIN_CLOCK_LAG: Micros = 5 * SECOND;
+
 /// One group's rows, by bucket.
 type Series = BTreeMap<Option<Micros>, Row>;
 
@@ -29,6 +32,7 @@ pub async fn compare_periods(
         .get_aggregate()
         .cloned()
         .unwrap_or_default();
+    let start_time = get_current_time();
     let run_current = runner.run_to_end(request.clone());
     let (current, (previous_records, previous)) = if request.window.until == Micros::MAX {
         // The earlier window must be as long as the part of this one that the nodes have searched.
@@ -52,6 +56,9 @@ pub async fn compare_periods(
     }
     let mut rows = join_rows(records, previous_records, spec, offset, &summary);
     mark_partial_periods(&mut rows, spec, offset, &summary.coverage, &previous);
+    if request.window.until == Micros::MAX {
+        mark_shortened_period(&mut rows, spec, &mut summary, start_time);
+    }
     summary.returned = rows.len() as u64;
     let notices = (previous.notices.iter()).filter(|notice| !summary.notices.contains(notice));
     let distance = format_duration(offset.length);
@@ -66,6 +73,32 @@ pub async fn compare_periods(
     summary.stats.index_bytes_read += previous.stats.index_bytes_read;
     summary.merge_losses(previous);
     Ok((rows.into_iter().map(Record::Row).collect(), summary))
+}
+
+/// Marks the earlier periods that end too soon if the coordinator's clock is behind, since the current period has all
+/// lines on disk. The client's clock, which read `start_time` before the query, may be the wrong one instead.
+fn mark_shortened_period(
+    rows: &mut [Row],
+    spec: &AggregateSpec,
+    summary: &mut Summary,
+    start_time: Micros,
+) {
+    let covered = get_covered_window(&summary.coverage);
+    let lag = start_time.saturating_sub(covered.until);
+    let tolerance = MIN_CLOCK_LAG.max(covered.until.saturating_sub(covered.since) / 100);
+    if summary.status >= Status::Truncated || covered.until == Micros::MIN || lag <= tolerance {
+        return;
+    }
+    for row in rows {
+        let bucket = row.time.and_then(|time| spec.get_bucket_window(time));
+        if let Some(previous) = &mut row.previous {
+            previous.is_partial |= bucket.is_none_or(|bucket| bucket.until > covered.until);
+        }
+    }
+    summary.notices.push(format!(
+        "the coordinator's clock is {} behind this machine's, so the earlier period may be that much too short; set --until",
+        format_duration(lag / SECOND * SECOND)
+    ));
 }
 
 /// `request` up to `end`, moved back by `offset`. It has all groups, since the first ones of the two periods may differ.

@@ -82,6 +82,10 @@ async function showPage() {
   if (screen === "start") return showSavedQueries(signal);
   showHint(parameters);
   if (!parameters.since && !parameters.until) Object.assign(parameters, await savedWindow);
+  else if (!parameters.until && !parameters.follow && Date.parse(parameters.since)) {
+    const until = (await savedWindow)?.until ?? "";
+    if (Date.parse(parameters.since) < Date.parse(until)) parameters.until = until;
+  }
   signal.throwIfAborted();
   if (view === "graph") return showGraph(parameters, signal);
   const page = new ResultPage(parameters, signal);

@@ -12,6 +12,20 @@ import { createLink, createPermalink, formatUrl, navigate, pickOptions, readUrl,
 /** @import { Edge, Result, Summary } from "./records" */
 /** @import { Parameters } from "./url.js" */
 
+/** The names of an HTTP status, as in `STATUS_NAMES` of the model. */
+const STATUS_NAMES = [
+  "status",
+  "status_code",
+  "statusCode",
+  "StatusCode",
+  "res.statusCode",
+  "http.status",
+  "http.status_code",
+  "http.response.status_code",
+  "httpRequest.status",
+];
+/** The events that make a call count as failed. */
+const FAILURE_FILTER = `(level>=error or ${STATUS_NAMES.map((name) => `${name}:5xx`).join(" or ")})`;
 /** About as many fit on a screen. */
 const DEFAULT_DRAWN_EDGE_COUNT = 30;
 const MAX_DRAWN_EDGE_COUNT = 300;
@@ -52,7 +66,7 @@ function createEdgeRow(query, edge, mark) {
   inferred.title = `${formatQuantity(inferred_count, "call")} inferred from timestamps`;
   const errors = createLink(
     `${formatEstimate(error_count)} (${formatShare(error_count / count)})`,
-    getEdgeTarget(query, edge, { filter: " level>=error" }),
+    getEdgeTarget(query, edge, { filter: ` ${FAILURE_FILTER}` }),
   );
   errors.className = isFailing(edge) ? "level-error" : "";
   // A percentile is within 1% of the true value.

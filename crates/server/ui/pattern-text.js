@@ -15,7 +15,7 @@ import { detectCommand } from "./query-text.js";
 
 const QUOTED_TEXT = /"(?:[^"\\]|\\.)*(?:"|$)/gs;
 const STEP =
-  /(and not|and|or|then|>>|>|~>)?[\s(]*\{((?:[^{}"]|"(?:[^"\\]|\\.)*")*)\}(?: times (\d+))?(?: span_duration>([\w.]+))?(?: within ([\w.]+))?(?: after ([\w.]+))?/g;
+  /(and not|and|or|then|>>|>|~>)?[\s(]*\{((?:[[{][^\s[\]{}"]+\s+TO\s+[^\s[\]{}"]+[\]}]|[^{}"]|"(?:[^"\\]|\\.)*")*)\}(?: times (\d+))?(?: span_duration>([\w.]+))?(?: within ([\w.]+))?(?: after ([\w.]+))?/g;
 /** An operator that only patterns have. `>` before a number is a comparison. */
 const PATTERN_OPERATOR =
   /\s(?:then|>>|>(?=\s+[a-z_."]))(?=\s+\S)|\s(?:times\s+\d+|(?:within|after)\s+\d[\w.]*[a-z]|span_duration[<>]=?[\w.]+)(?=[\s)]|$)/gi;

@@ -60,7 +60,7 @@ pub struct Arguments {
     alertmanager: Vec<String>,
 
     /// The URL under which people reach this server, for sign-in and the links of alerts [default: its own]
-    #[arg(long, value_name = "URL")]
+    #[arg(long, value_name = "URL", value_parser = parse_external_url)]
     external_url: Option<axum::http::Uri>,
 
     /// Make this field a stream label in Loki's API, as the inventory's labels are. Repeat the flag or use commas
@@ -106,6 +106,15 @@ fn find_state_location(arguments: &Arguments) -> Option<StateLocation> {
             arguments.listen
         ),
     })
+}
+
+fn parse_external_url(text: &str) -> anyhow::Result<axum::http::Uri> {
+    let url: axum::http::Uri = text.parse()?;
+    anyhow::ensure!(
+        matches!(url.scheme_str(), Some("http" | "https")),
+        "it must start with https:// or http://"
+    );
+    Ok(url)
 }
 
 #[tokio::main(worker_threads = 4)]

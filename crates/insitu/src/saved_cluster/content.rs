@@ -349,9 +349,13 @@ impl SavedContent {
         for coverage in summary.coverage.nodes {
             let is_new = !self.nodes.contains_key(&coverage.node);
             match coverage.status {
-                NodeStatus::Missing | NodeStatus::Excluded | NodeStatus::Terminated if is_new => {
-                    (scope.unsearched_nodes)
-                        .insert(coverage.node.clone(), (coverage.status, coverage.reason));
+                NodeStatus::Missing | NodeStatus::Excluded | NodeStatus::Terminated => {
+                    // Of the results that lack a node, one that needed it decides.
+                    let is_needed = coverage.status != NodeStatus::Excluded;
+                    if is_new || is_needed && scope.unsearched_nodes.contains_key(&coverage.node) {
+                        (scope.unsearched_nodes)
+                            .insert(coverage.node.clone(), (coverage.status, coverage.reason));
+                    }
                 }
                 _ => drop(scope.unsearched_nodes.remove(&coverage.node)),
             }

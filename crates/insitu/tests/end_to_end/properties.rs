@@ -106,18 +106,28 @@ fn random_calls_equal_the_reference() {
     });
 }
 
+fn check_two_handlers(seed: u64, directory: &Path) -> Result<u64> {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let mut logs = create_logs(rng, directory, HANDLERS)?;
+    logs.write_until(Micros::MAX)?;
+    let (cluster, reference) = (start_cluster(directory)?, logs.create_reference()?);
+    let query = (HANDLERS.draw_query)(rng, &logs);
+    let answer = cluster.client.run_query(&query)?;
+    reference.check(&query, &answer)?;
+    Ok(answer.summary.returned)
+}
+
 #[test]
 fn random_records_of_two_handlers_equal_the_reference() {
-    check_seeds(|seed, directory| {
-        let rng = &mut StdRng::seed_from_u64(seed);
-        let mut logs = create_logs(rng, directory, HANDLERS)?;
-        logs.write_until(Micros::MAX)?;
-        let (cluster, reference) = (start_cluster(directory)?, logs.create_reference()?);
-        let query = (HANDLERS.draw_query)(rng, &logs);
-        let answer = cluster.client.run_query(&query)?;
-        reference.check(&query, &answer)?;
-        Ok(answer.summary.returned)
-    });
+    check_seeds(check_two_handlers);
+}
+
+#[test]
+#[should_panic(expected = "first_error is on")]
+fn known_issue_2291_first_errors_of_seed_37_satisfy_the_oracle() {
+    let _machine = share_machine();
+    let directory = tempfile::tempdir().unwrap();
+    check_two_handlers(37, directory.path()).unwrap();
 }
 
 #[test]

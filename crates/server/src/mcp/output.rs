@@ -50,6 +50,10 @@ impl ToolOutput {
     pub fn finish(self) -> Result<CallToolResult, String> {
         let mut summary = self.summary.ok_or("the query ended without a summary")?;
         summarize_coverage(&mut summary["coverage"]);
+        // The clocks only serve `--from`, and grow with the number of nodes.
+        if let Some(fields) = summary.as_object_mut() {
+            fields.remove("clocks");
+        }
         if let Some(notices) = summary["notices"].as_array_mut() {
             notices.truncate(MAX_LIST_LENGTH);
         }

@@ -34,6 +34,17 @@ impl Manifest {
         )
     }
 
+    /// With `--certain`, declares that any deleted pair can lower the count, since it makes absences possible.
+    pub fn count_deleted_pairs(&mut self) {
+        if self.session.get_request().options.only_certain
+            && self.session.leaf.statement.has_absence()
+            && self.get_id_presence().has_keyless_events()
+        {
+            (self.nodes.iter_mut()).for_each(NodeState::count_all_deleted_content);
+            self.roster_gaps.count_all_terminations();
+        }
+    }
+
     /// A timeline with an event in one of these times may lack others. Only those that overlap `extent` are listed.
     pub fn list_timeline_gaps(&self, extent: Window) -> Vec<Window> {
         let options = &self.session.get_request().options;

@@ -106,6 +106,11 @@ impl RosterGaps {
         self.expired_window.take_if(|it| !it.overlaps(window));
     }
 
+    /// Declares that any event of a terminated node can change the count.
+    pub fn count_all_terminations(&mut self) {
+        (self.terminated.iter_mut()).for_each(|(_, content)| content.may_match = true);
+    }
+
     pub fn list_notices(&self) -> impl Iterator<Item = String> {
         let describe_horizon = |window: Window| {
             format!(

@@ -60,6 +60,7 @@ pub(super) fn finish_count(
 ) -> Joined {
     // The count and each match's certainty stand for the manifest at this point, whatever the fetch loses.
     let matcher = build_matcher(pass, selections.key.since, None);
+    pass.manifest.count_deleted_pairs();
     pass.manifest.freeze_count();
     pass.manifest
         .check_clock_offsets(selections.by_node.keys().copied());

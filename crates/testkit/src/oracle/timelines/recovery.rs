@@ -24,8 +24,10 @@ static RETRY_HINT: LazyLock<Regex> =
 /// Occurs in every line that reports a success.
 static SUCCESS_HINT: LazyLock<Regex> = LazyLock::new(|| {
     let status = r"(status|code|completed|HTTP/[0-9.]+)\W{1,6}(true|[23]\d\d)\b";
-    Regex::new(&format!(r"(?i)succe|served|\bok\b|recovered|all done|{status}"))
-        .expect("the regex is valid")
+    Regex::new(&format!(
+        r"(?i)succe|served|\bok\b|recovered|all done|{status}"
+    ))
+    .expect("the regex is valid")
 });
 
 pub fn may_announce_retry(text: &str) -> bool {
