@@ -310,6 +310,7 @@ impl<O: Operator> Scan<O> {
             return self.finish_scan(leaf, window);
         }
         let (mut has_cost_limit, mut may_yield) = (false, false);
+        let timeout = to_duration(leaf.request.options.timeout);
         let slicer = self.slicer.get_or_insert_with(|| {
             if !self.is_repeated {
                 leaf.allow_assumptions();
@@ -336,11 +337,11 @@ impl<O: Operator> Scan<O> {
                 &extents,
                 index_use,
                 leaf.request.window.intersect(past),
+                timeout,
             )
         });
         leaf.wait_for_index(window.intersect(slicer.get_range()));
         let read = || (self.read)(&self.operator, leaf, slicer.get_range());
-        let timeout = to_duration(leaf.request.options.timeout);
         let max_cost = match has_cost_limit {
             true => MAX_FIRST_SLICE_COST.min(timeout / FIRST_SLICES_PER_TIMEOUT),
             false if may_yield && slicer.get_frontier().is_none() => WORK_BUDGET,

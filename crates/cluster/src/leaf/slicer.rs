@@ -12,6 +12,9 @@ const FIRST_SLICE_COST: f64 = 16e6;
 const LONG_SCAN_FACTOR: f64 = 4.0;
 /// A regex scan above this cost also starts with such a slice, since only its first has the normal priority.
 const MIN_LONG_REGEX_COST: f64 = 1e9;
+/// Without the index, the first slice shrinks in proportion to a shorter timeout. A regex can take over half a second for
+/// [`FIRST_SLICE_COST`], and a node that has finished no slice covers nothing.
+const FULL_FIRST_SLICE_TIMEOUT: Duration = Duration::from_secs(8);
 /// An hour of a busy host's indexed log, even with a margin of another hour, is one slice.
 const COST_PER_INDEXED_BYTE: f64 = 1.0 / 160.0;
 /// A lookup reads a few pages of each day's directory, so a week of a busy host is one slice.
@@ -74,6 +77,7 @@ impl Slicer {
         extents: &[Extent],
         index_use: IndexUse,
         window: Window,
+        timeout: Duration,
     ) -> Slicer {
         let get_cost = |extent: &Extent| {
             let cost_per_byte = match index_use {
@@ -103,7 +107,13 @@ impl Slicer {
             (Slicing::Growing, IndexUse::Scan) if is_long => FIRST_SLICE_COST / LONG_SCAN_FACTOR,
             _ => FIRST_SLICE_COST,
         };
-        slicer.frontier = slicer.find_frontier(0.0, first_cost);
+        let max_cost = match index_use {
+            IndexUse::Nothing => {
+                FIRST_SLICE_COST * timeout.div_duration_f64(FULL_FIRST_SLICE_TIMEOUT)
+            }
+            IndexUse::Scan | IndexUse::Lookup => first_cost,
+        };
+        slicer.frontier = slicer.find_frontier(0.0, first_cost.min(max_cost));
         slicer
     }
 
@@ -212,7 +222,13 @@ mod tests {
             byte_count: (hour_count as f64 * BYTES_PER_HOUR) as u64,
             is_indexed: true,
         };
-        let mut slicer = Slicer::new(slicing, &[extent], index_use, window);
+        let mut slicer = Slicer::new(
+            slicing,
+            &[extent],
+            index_use,
+            window,
+            Duration::from_secs(60),
+        );
         let mut ranges = vec![slicer.get_range().intersect(window)];
         while slicer.get_frontier().is_some() {
             let seconds = count_bytes(&ranges[ranges.len() - 1..]) / bytes_per_second;
@@ -241,6 +257,33 @@ mod tests {
             list_ranges(Slicing::Disjoint, 168, IndexUse::Lookup, 1e12).len(),
             1
         );
+    }
+
+    #[test]
+    fn first_slice_of_a_slow_regex_takes_a_small_part_of_any_timeout() {
+        const BYTES_PER_SECOND: f64 = 25e6;
+        let window = Window {
+            since: 0,
+            until: HOUR,
+        };
+        for slicing in [Slicing::Disjoint, Slicing::Growing] {
+            for byte_count in [5e6, 20e6, 50e6, 2e9] {
+                for timeout in [100, 600, 2_000, 60_000].map(Duration::from_millis) {
+                    let extent = Extent {
+                        window,
+                        byte_count: byte_count as u64,
+                        is_indexed: true,
+                    };
+                    let slicer =
+                        Slicer::new(slicing, &[extent], IndexUse::Nothing, window, timeout);
+                    let seconds = slicer.get_finished_share() * byte_count / BYTES_PER_SECOND;
+                    assert!(
+                        seconds < timeout.as_secs_f64() / 8.0,
+                        "{slicing:?}, {byte_count} bytes, {timeout:?}: {seconds} s"
+                    );
+                }
+            }
+        }
     }
 
     #[test]
