@@ -35,6 +35,7 @@ mod network;
 mod new_queries_first;
 mod operations;
 mod outages;
+mod overload;
 mod pages;
 mod pool_fleet;
 mod prefetch;
