@@ -55,11 +55,21 @@ impl Scheduler {
     /// Starts `job` at once on a thread of its own. Fails, and drops `job`, if no thread can be started.
     pub fn spawn(&self, work: Arc<Work>, job: impl FnOnce() + Send + 'static) -> io::Result<()> {
         // A helper has the priority of its job, whose thread may not take this lock.
-        if get_current_work().is_none() {
+        let is_helper = get_current_work().is_some();
+        if !is_helper {
             self.get_queue(Priority::Normal).lock().review_budget(&work);
         }
-        let priority = work.get_priority();
+        let mut priority = work.get_priority();
+        // The holder of a lower queue's lock may wait long for a core, and the caller may be a network thread. The job
+        // then enters that queue from its own thread, as in a demotion.
+        let is_deferred = !is_helper
+            && priority != Priority::Normal
+            && self.get_queue(priority).try_lock().is_none();
+        if is_deferred {
+            priority = Priority::Normal;
+        }
         let runner = Runner::new(work, self.0.threads.take_worker(priority)?);
+        runner.is_held_back.store(is_deferred, Relaxed);
         self.start_runner(runner, priority, job);
         Ok(())
     }
@@ -85,7 +95,7 @@ impl Scheduler {
         job: impl FnOnce() + Send + 'static,
     ) {
         let mut queue = self.get_queue(priority).lock();
-        (runner.is_held_back).store(queue.needs_first_slot(&runner.work), Relaxed);
+        (runner.is_held_back).fetch_or(queue.needs_first_slot(&runner.work), Relaxed);
         queue.add_runner(runner.clone(), Status::Starting);
         drop(queue);
         self.get_monitor().add_active_runner();
@@ -104,5 +114,36 @@ impl Scheduler {
 impl fmt::Debug for Scheduler {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "Scheduler({} slots)", self.get_slot_count())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::os_thread::OsThread;
+    use std::sync::mpsc::channel;
+    use std::time::Duration;
+
+    #[test]
+    fn start_of_a_low_priority_job_does_not_wait_for_the_lock_of_its_queue() {
+        let scheduler = Scheduler::new(1, 1).unwrap();
+        let work = Arc::new(Work::for_user("a"));
+        work.demote(Priority::Low);
+        let ((nice_sender, nice_values), (start_sender, starts)) = (channel(), channel());
+        let queue = scheduler.get_queue(Priority::Low).lock();
+        let caller = scheduler.clone();
+        std::thread::spawn(move || {
+            let job = move || {
+                nice_sender
+                    .send(OsThread::get_current().read_nice())
+                    .unwrap()
+            };
+            start_sender.send(caller.spawn(work, job).is_ok()).unwrap();
+        });
+        assert_eq!(starts.recv_timeout(Duration::from_secs(60)), Ok(true));
+        assert!(nice_values.try_recv().is_err());
+        drop(queue);
+        let expected = (OsThread::get_current().read_nice() + 1).min(19);
+        assert_eq!(nice_values.recv(), Ok(expected));
     }
 }

@@ -1,9 +1,11 @@
 //! Bounds the scans of all queries on one node, and gives them access to its memory.
 
 use crate::config::Limits;
-use insitu_memory::{Budget, MemoryPool, Purpose};
+use insitu_memory::{Budget, MemoryPool, Purpose, Rank};
+use insitu_protocol::runtime::run_with;
 use insitu_protocol::timeouts::MAX_POLL_PERIOD;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::sync::watch;
 
 /// Hedges on a busy node can ask for hundreds of such scans, each with its own thread and buffers.
@@ -11,6 +13,11 @@ const MAX_PARTITION_SCANS: u64 = 4;
 /// A query whose client does not read holds a page of results that is not reserved.
 const MAX_PAUSED_CLIENTS: u64 = 8;
 const WAITING_SCANS_PER_QUERY: usize = 4;
+/// A call of a completion returns its permit after this long, so one that waits for the disk, for memory or for other
+/// nodes blocks no other.
+const MAX_COMPLETION_PERMIT_DURATION: Duration = Duration::from_millis(500);
+/// Besides two for each scan thread. With fewer, the core idles while a slow host's network thread passes a permit on.
+const EXTRA_COMPLETION_CALLS: u64 = 2;
 
 pub(crate) struct Admission {
     /// One unit for each query at the start of its first round.
@@ -25,6 +32,8 @@ pub(crate) struct Admission {
     pub span_reads: Budget,
     /// One unit for each query that this node coordinates, and keeps although its client does not read.
     paused_clients: Budget,
+    /// One unit for each call that [`Admission::run_completion_call`] has just started.
+    completion_calls: Budget,
     /// The number of [`UrgentQuery`] guards.
     urgent_count: watch::Sender<usize>,
     memory: Arc<MemoryPool>,
@@ -48,6 +57,7 @@ impl Admission {
             span_pages: Budget::create_semaphore(0, 0),
             span_reads: Budget::create_semaphore(0, 0),
             paused_clients: Budget::create_semaphore(MAX_PAUSED_CLIENTS, 0),
+            completion_calls: Budget::create_semaphore(0, 0),
             urgent_count: watch::Sender::default(),
             memory,
         };
@@ -62,6 +72,10 @@ impl Admission {
         self.excess_frames.resize_semaphore(join_bytes / 4, 0);
         (self.span_pages).resize_semaphore(join_bytes / 3 * 2, usize::MAX);
         (self.span_reads).resize_semaphore(join_bytes / 8 * 3, usize::MAX);
+        self.completion_calls.resize_semaphore(
+            EXTRA_COMPLETION_CALLS + 2 * limits.join_thread_count as u64,
+            usize::MAX,
+        );
         self.scans.resize_semaphore(
             limits.max_running_scans.max(1) as u64,
             limits.max_queries.saturating_mul(WAITING_SCANS_PER_QUERY),
@@ -77,6 +91,17 @@ impl Admission {
     pub async fn wait_for_urgent_queries(&self) {
         let mut counts = self.urgent_count.subscribe();
         counts.wait_for(|&count| count == 0).await.ok();
+    }
+
+    /// Runs `call` in turn with those of the other completions. When a sick node answers, a hundred queries can repeat a
+    /// round at once, and on a slow host their threads would take the core and the locks from new queries.
+    pub async fn run_completion_call<T>(&self, rank: Rank, call: impl Future<Output = T>) -> T {
+        let permit = self.completion_calls.reserve(rank, 1).await;
+        let release_permit = async {
+            tokio::time::sleep(MAX_COMPLETION_PERMIT_DURATION).await;
+            drop(permit);
+        };
+        run_with(call, release_permit).await
     }
 
     /// Returns once the query `query_id`, whose client does not read, must end. That client can resume it later.

@@ -135,6 +135,9 @@ fn start_call(
     if backlog != Backlog::Short {
         sender.send(Notification::Overloaded).ok();
     }
+    let is_completion = call.mode == CallMode::Later
+        && urgency == Some(Urgency::Background)
+        && call.task.tag != Probe::TAG;
     let timer = CallTimer::start(&session.leaf, session.query.id, &call);
     let result = async move {
         let _timer = timer;
@@ -156,6 +159,13 @@ fn start_call(
         };
         let operator = decode_task(&call.task, node_call.session.resources.config.feature_level)?;
         let run = operator.start(node_call, target.argument);
+        let (admission, rank) = (&call_session.resources.admission, call_session.get_rank());
+        let run = async {
+            match is_completion {
+                true => admission.run_completion_call(rank, run).await,
+                false => run.await,
+            }
+        };
         join(run, call_session.wait_until_recorded()).await.0
     };
     let running = RunningCall {

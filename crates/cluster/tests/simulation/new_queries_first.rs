@@ -9,6 +9,7 @@ use insitu_model::store::Priority;
 use insitu_protocol::runtime::run_with;
 use insitu_query::time::SECOND;
 use rand::RngExt;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -24,10 +25,14 @@ fn build_flagship() -> Request {
 }
 
 /// The time of each later revision of the queries of coordinator 0 that wait for [`SICK_NODE`], and their last ones.
-async fn run_waiting_queries(fleet: &Fleet, reaches_timeout: bool) -> (Vec<Instant>, Vec<Answer>) {
+async fn run_waiting_queries(
+    fleet: &Fleet,
+    query_count: u64,
+    reaches_timeout: bool,
+) -> (Vec<Instant>, Vec<Answer>) {
     let mut request = build_flagship();
     request.options.timeout = if reaches_timeout { 10 } else { 60 } * SECOND;
-    let queries = join_all((0..WAITING_COUNT).map(async |index| {
+    let queries = join_all((0..query_count).map(async |index| {
         let delay = Duration::from_millis(20 * index);
         sleep(delay).await;
         let disk_duration = BURST_TIME * if reaches_timeout { 2 } else { 1 } - delay;
@@ -72,8 +77,11 @@ fn completions_make_no_call_and_no_revision_beside_a_new_query_of_their_coordina
                     )
                     .await
                 };
-                let ((times, answers), (_, call_count)) =
-                    join(run_waiting_queries(fleet, reaches_timeout), run_new_query).await;
+                let ((times, answers), (_, call_count)) = join(
+                    run_waiting_queries(fleet, WAITING_COUNT, reaches_timeout),
+                    run_new_query,
+                )
+                .await;
                 let context = format!("{reaches_timeout}, {offset_ms} ms");
                 assert_eq!(call_count, 0, "{context}");
                 let [since, until] = [30, 250].map(|ms| new_start + Duration::from_millis(ms));
@@ -107,7 +115,11 @@ fn steady_load_of_new_queries_delays_a_completion_by_about_a_second() {
                 fleet.slow_down_scans(BUSY_NODE, Duration::from_millis(100));
                 run_with_revisions(fleet, 0, request).await
             }));
-            let (times, _) = run_with(run_waiting_queries(fleet, reaches_timeout), send_load).await;
+            let (times, _) = run_with(
+                run_waiting_queries(fleet, WAITING_COUNT, reaches_timeout),
+                send_load,
+            )
+            .await;
             let elapsed = *times.iter().max().unwrap() - started;
             assert!(elapsed.as_millis() < max_ms, "{elapsed:?}");
         });
@@ -232,4 +244,25 @@ fn only_the_first_long_regex_scan_of_a_user_reads_at_the_normal_priority() {
         expected.resize(8, Priority::Low);
         assert_eq!(priorities, expected, "{filter}, {cost_ms} ms");
     }
+}
+
+#[test]
+fn slow_host_runs_few_calls_of_completions_at_once() {
+    simulate(async {
+        let fleet = &Fleet::start(1, 12, 100).await;
+        let process = fleet.get_process(BUSY_NODE);
+        let count_jobs = || Arc::strong_count(&process.job_references) - 1;
+        let mut max_job_count = 0;
+        let watch_node = async {
+            sleep(BURST_TIME - Duration::from_secs(1)).await;
+            fleet.slow_down_scans(BUSY_NODE, Duration::from_millis(280));
+            loop {
+                max_job_count = max_job_count.max(count_jobs());
+                sleep(Duration::from_millis(5)).await;
+            }
+        };
+        let (_, answers) = run_with(run_waiting_queries(fleet, 100, false), watch_node).await;
+        assert!((answers.iter()).all(|answer| answer.summary.status == Status::Complete));
+        assert!((1..=6).contains(&max_job_count), "{max_job_count}");
+    });
 }
