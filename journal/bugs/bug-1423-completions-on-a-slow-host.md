@@ -19,7 +19,7 @@
 ## Results
 
 Each row is one pair of simultaneous runs on two cores, beside other work with a load of 130 to 200. Times are ms on the slow host. **The runs vary more than the builds differ, so only the bound on threads is shown.**
-These runs had a single permit of 100 ms, which halved the rate of completions and gained new calls nothing measurable.
+All but the last two rows had a single permit of 100 ms, which slowed the completions and gained new calls nothing measurable. No pair of runs had the collapse of the worst run, so a gain there is not shown.
 
 | Queries a second | Changes | Threads, before and after | Slowest new call | Slowest call of a completion |
 | --- | --- | --- | --- | --- |
@@ -30,6 +30,8 @@ These runs had a single permit of 100 ms, which halved the rate of completions a
 | 2, after 160 further queries | Both | 49, 38 | 821, 346 | 1,646, 6,811 |
 | 3, after 130 further queries and with 20 scans | Both | 129, 45 | 200, 223 | 7,717, 13,487 |
 | The same, on swapped cores | Both | 112, 41 | 363, 300 | 5,167, 13,535 |
+| The same, with four permits of 500 ms. **Chosen** | Both | 155, 44 | 320, 307 | 10,062, 7,603 |
+| The same, on swapped cores | Both | 159, 45 | 242, 338 | 8,711, 8,382 |
 
-- **Cost.** On a slow host, a completion can wait seconds for its turn, since the calls no longer take several threads' shares of the core.
+- **Cost.** None was measured with four permits. If each call waits over 500 ms, as for a slow disk, a node on one core starts only eight a second.
 - **Test.** The simulation's `slow_host_runs_few_calls_of_completions_at_once`, which had 23 jobs at once before, and `start_of_a_low_priority_job_does_not_wait_for_the_lock_of_its_queue` in crates/scheduler.
