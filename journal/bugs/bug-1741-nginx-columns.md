@@ -1,10 +1,9 @@
-# Bugs 1737, 1741, 1742 and 1745: nginx's user column, upstream lists and error context
+# Bug 1741: an access log's user became the trace ID
 
 - **Found by** the independent test of an on-call engineer's work, run by a model.
-- **1741, 1742.** The user of Basic authentication became the trace ID or the level, and one with spaces replaced `client`. Only `ADDRESS - - [` was skipped, and the row matched backwards.
-  One function now finds that column forwards, for both. A user that starts with `- ` or `[`, or ends with ` -`, still reads as further columns, since real layouts have those there.
-- **1745.** `urt=0.001, 2.500` kept its first element. An unquoted list of numbers or addresses is now one value, if a pair or the line's end follows it.
-  My first fix missed the fast path of predicted keys, so only a parser's first such line was right.
-- **1737.** The request's fields were sought only in an error's first line, and PHP's stack trace precedes them.
+- **Symptom.** The user of Basic authentication became the trace ID.
+- **Cause.** Only `ADDRESS - - [` was skipped.
+- **Fix.** One function now finds that column forwards, also for bug 1742. A user that starts with `- ` or `[`, or ends with ` -`, still reads as further columns, since real layouts have those there.
 - **Cost.** Each index is built again.
-- **Tests.** The four scripts.
+- **Test.** `on-call/access_log_user_becomes_trace_id.py`.
+- **Fixed with it:** [1737](bug-1737-nginx-error-with-stack-trace.md), [1742](bug-1742-user-name-replaces-client.md), [1745](bug-1745-unquoted-upstream-list.md).
