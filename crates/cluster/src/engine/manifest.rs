@@ -285,6 +285,7 @@ impl Manifest {
             state.has_no_tuples &= is_retired_outside(node, window);
             state.count_all_deleted_content();
         }
+        self.roster_gaps.count_all_terminations();
         self.has_hidden_tuples = self.has_hidden_lines;
     }
 
@@ -384,6 +385,13 @@ impl Manifest {
     }
 
     pub fn add_later_report(&mut self, node: NodeIndex, report: LeafReport, round: Round) {
+        // The outlines that decide matches are linked by the operator of the fetch.
+        let decides_matches =
+            !self.is_count_frozen && self.session.leaf.statement.outlines.tests_spans;
+        let round = match round {
+            Round::Fetch if decides_matches => Round::Join,
+            round => round,
+        };
         if self.is_live(node) {
             self.add_report(node, report, Some(round));
         }

@@ -167,7 +167,9 @@ impl Pass<'_> {
                 senders.targets.iter().map(|target| target.node),
             );
             for target in (senders.targets.iter()).filter(|_| !senders.may_skip_lost_nodes) {
-                if !self.is_sender_awaited(target.node) || !self.manifest.is_live(target.node) {
+                if !self.is_sender_awaited(target.node, context.started.elapsed())
+                    || !self.manifest.is_live(target.node)
+                {
                     self.remove_node(target.node);
                     is_unchanged = false;
                 }
@@ -258,10 +260,15 @@ impl Pass<'_> {
     }
 
     /// Starting again costs the whole shuffle, so even an early revision gives a silent sender a round's time.
-    fn is_sender_awaited(&self, node: NodeIndex) -> bool {
+    /// One that has not been sick gets as long as the query had run before it fell silent.
+    fn is_sender_awaited(&self, node: NodeIndex, query_age: Duration) -> bool {
         let wait = self.calls.nodes.get_wait(node, false);
+        let timeout = match wait.was_sick {
+            true => ROUND_TIMEOUT,
+            false => ROUND_TIMEOUT.max(query_age / 2),
+        };
         match wait.health {
-            Health::Silent => self.rule == CutRule::Complete || wait.duration < ROUND_TIMEOUT,
+            Health::Silent => self.rule == CutRule::Complete || wait.duration < timeout,
             health => health < Health::Silent,
         }
     }

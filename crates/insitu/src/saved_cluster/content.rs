@@ -240,7 +240,10 @@ impl SavedContent {
                     .is_some_and(|it| matches!(it.operation, Operation::Search { .. }))
                 {
                     let nodes = coverage.nodes.iter().map(|it| it.node.as_str());
-                    clocks.add_bounded_clocks(nodes, coverage.window);
+                    // Without `--until`, a fast node has lines after the earliest snapshot.
+                    let lines = result.records.iter().filter_map(Record::as_line);
+                    let times = lines.map(|line| Window::at(line.key.time));
+                    clocks.add_bounded_clocks(nodes, times.fold(coverage.window, Window::unite));
                 }
                 self.clocks.merge(&clocks)
             }

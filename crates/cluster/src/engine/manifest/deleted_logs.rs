@@ -10,9 +10,10 @@ impl Manifest {
     /// See [`insitu_join::MatchContext::deleted_times`].
     pub fn list_deleted_times(&self) -> Vec<Window> {
         let statement = &self.session.leaf.statement;
-        // Any node's event can lengthen a trace, or be the pair that links an event of a negated step.
+        // Any node's event can lengthen a trace or a span, or be the pair that links an event of a negated step.
         let has_keyless_events = self.get_id_presence().has_keyless_events();
         let needs_every_node = has_keyless_events
+            || statement.outlines.tests_spans
             || statement
                 .get_pattern()
                 .is_some_and(|pattern| pattern.root.has_duration());
