@@ -12,3 +12,4 @@
 - **Third fix.** A new file reports a key for each of its starts of 1, 2, 4, … 256 bytes, and a short file the key of its longest such start, so growth no longer hides the match. Any number of files may match. Each new file
   that matches restarts the query once, and is a gap if no restart is left. Comparing directory identities was the plan, but misses hard links, and needs a key for every file. A key for each length would take 2 KB for each new file.
   The tests are `coverage::short_shared_file_that_grows_and_is_copied_is_counted_once` and those of `engine::sharing`.
+- **Later.** `known_issue_1013_short_shared_file_that_grows_and_is_copied_is_counted_once` is now `short_shared_file_that_grows_and_is_copied_is_counted_once`.

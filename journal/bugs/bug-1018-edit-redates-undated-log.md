@@ -12,3 +12,4 @@
 - **inotify does not help.** On Linux 7.3, `touch -m job.log` and `echo failed > job.log` both gave `IN_OPEN`, `IN_MODIFY` and `IN_CLOSE_WRITE`. It does tell `sed -i` from `rm` and `echo`, but a watch on each directory was not built for logs of one line.
 - **A gap was rejected.** One cron job that writes `ok` to its log would make each query that matches that line `partial`.
 - **Last fix.** The decision table of copies-and-runs.md replaces these rules and their tests. `sed -i` is ambiguous unless the agent saw the log grow, and `touch -m` is assumption A4. `replaced_log_is_flagged_until_repeats_decides_it` and `new_modification_time_alone_is_another_run_of_a_live_file_but_not_of_a_rotation` test it.
+- **Former tests.** Commit 2712abe2 replaced or removed `copy_that_is_renamed_over_a_log_keeps_its_times` and `known_issue_1018_new_modification_time_alone_keeps_the_write_times`. The list of bugs names `recorded/touch_dates_undated_log_anew.py`.

@@ -19,3 +19,4 @@
 Each node that an inventory after the first adds is now pending, also if no agent answered. That is the option rejected above: a first rollout that
 begins with such a node waits until a node of the first inventory runs, or for `node publish`. A wait with a message is cheaper than a `complete` result
 without the node. The tests of isolated nodes used to end the isolation by closing a socket, and now start the old node's agent.
+- **Later.** `known_issue_1019_isolated_new_nodes_that_are_a_majority_are_not_ready` is now `isolated_new_nodes_that_are_a_majority_are_not_ready`.

@@ -4,3 +4,4 @@
 - **Cause.** It ignored the `groups` of the summary.
 - **Fix.** The coverage tag and a warning name them.
 - **Test.** `coverage_names_the_access_groups_of_a_limited_user` in crates/server/src/jaeger/convert.rs.
+- **Former tests.** Commit 732290fb replaced or removed `coverage_names_the_access_groups_of_a_limited_user`.

@@ -12,3 +12,4 @@
 - **Left.** A small copy of a rotation, a copy under another name, and one whose source grows on, have the group of their path. Bug 1102 showed that another instance's log has the same names, bytes and times.
   `known_issue_1093_small_undated_copy_in_another_directory_keeps_its_group` shows it.
 - **Last fix.** The decision table of copies-and-runs.md replaces these rules and their tests. Any file that starts or extends an earlier one needs its group. `copy_of_a_grouped_log_needs_its_group_under_any_name_and_for_good` tests it.
+- **Former tests.** Commit 2712abe2 replaced or removed `known_issue_1093_small_undated_copy_in_another_directory_keeps_its_group`.

@@ -5,3 +5,4 @@
 - **Cause.** The attempt at bug 1071 took any two lines with a date for events.
 - **Fix.** It is undone.
 - **Test.** `equal_output_that_mentions_dates_is_no_copy` in crates/logfiles/tests/files/lookalikes.rs.
+- **Former tests.** Commit 2712abe2 replaced or removed `equal_output_that_mentions_dates_is_no_copy`.

@@ -4,3 +4,4 @@
 - **Cause.** Nodes without state confirmed each other only once the oldest node's host answered.
 - **Fix.** A majority of the hosts also suffices. That reopens bug 1019 for new nodes that are a majority, since the two cases look the same.
 - **Test.** `known_issue_1019_isolated_new_nodes_that_are_a_majority_are_not_ready` passes only if such a majority becomes ready.
+- **Later.** `known_issue_1019_isolated_new_nodes_that_are_a_majority_are_not_ready` is now `isolated_new_nodes_that_are_a_majority_are_not_ready`.

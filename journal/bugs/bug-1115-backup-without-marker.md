@@ -11,3 +11,5 @@
 **Test.** `backup_without_users_or_of_an_upgraded_directory_is_a_copy`.
 
 **What is left.** A snapshot equals the original. Test: `known_issue_811_unrecognised_backup_forks_the_inventory`.
+
+**Later.** `known_issue_811_unrecognised_backup_forks_the_inventory` is now `known_issue_1962_unrecognised_backup_forks_the_inventory`.

@@ -17,3 +17,5 @@
 **What is left.** Only a new node can report the evidence. There is none for an ID in brackets that first occurs later in its file, or for a long value in `traces --by`.
 
 **Closed.** Agents before 0.3.0 are no longer supported in a fleet, so the evidence of IDs in brackets is removed.
+
+**Former tests.** Commit 583c2e21 replaced or removed `result_is_partial_if_the_base_level_has_other_ids_groups_or_negations`.

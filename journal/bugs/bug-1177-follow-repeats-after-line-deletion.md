@@ -9,3 +9,4 @@
   Past 500,000 printed events, the older ones have no hash to compare. Taking them for printed by their time alone would lose the lines of another log at that path.
 - **Test.** `follow::deletion_of_one_line_repeats_no_other_line`, and those in crates/client/src/follow/returned_lines/edited_copies.rs.
 - **Closed** by the cursors of follow.md. Only the later events of an edited file are printed, with an `ambiguous` gap. The test is `follow::cursors::edit_of_a_short_log_with_whole_seconds_repeats_no_line`.
+- **Former tests.** Commit 656abe8d replaced or removed `known_issue_1177_last_second_of_an_edited_log_is_returned_once`.

@@ -11,3 +11,5 @@
 **Test.** `message_without_a_plain_word_is_a_copy_only_with_common_content`.
 
 **Cost.** None.
+
+**Former tests.** Commit 40a68654 replaced or removed `message_without_a_plain_word_is_a_copy_only_with_common_content`.

@@ -11,3 +11,4 @@
 - **Left.** A banner whose line starts with its date, or is JSON: those are the bytes of a log with one event. And a `copytruncate` that no listing has seen, after which the live file starts with its old text again: `copy` and an append leave the same files.
 - **Tests.** `earlier_run_that_only_mentions_a_date_counts`, `compressed_copy_of_a_log_with_a_banner_adds_nothing_after_that_has_grown`, `rotation_with_only_a_dated_banner_counts`, `copy_of_a_dated_banner_adds_nothing` and `known_issue_1195_rotation_with_another_dated_banner_counts` in crates/logfiles/tests/files/lookalikes.rs.
 - **Last fix.** The decision table of copies-and-runs.md replaces these rules and their tests. One date outside the file's lifetime proves nothing, so row 9 keeps the rotation. After an unseen `copytruncate` the pair is ambiguous. `rotation_with_only_a_banner_counts_unless_that_has_the_time_of_its_write` tests it.
+- **Former tests.** Commit 2712abe2 replaced or removed `earlier_run_that_only_mentions_a_date_counts` and `compressed_copy_of_a_log_with_a_banner_adds_nothing_after_that_has_grown` and `rotation_with_only_a_dated_banner_counts` and `known_issue_1195_rotation_with_another_dated_banner_counts`.

@@ -11,3 +11,5 @@
 **Test.** `a_tenant_at_the_start_of_the_message_is_no_request_id`.
 
 **Cost.** A real request ID there joins nothing: `known_issue_1082_uuid_after_the_name_of_the_logger`. A session of 32 hex digits there still equals a trace ID, as in bug 1032.
+
+**Former tests.** Commit 583c2e21 replaced or removed `known_issue_1082_uuid_after_the_name_of_the_logger`.

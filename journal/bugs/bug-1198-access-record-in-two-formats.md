@@ -11,3 +11,5 @@
 **Test.** The first case of `record_without_a_message_is_no_copy_of_an_unrelated_message`, which fails on the undone code.
 
 **Cost.** That part of bug 1083 is open again.
+
+**Former tests.** Commit 40a68654 replaced or removed `record_without_a_message_is_no_copy_of_an_unrelated_message`.

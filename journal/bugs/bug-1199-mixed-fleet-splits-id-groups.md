@@ -9,3 +9,5 @@
 **Fix.** It is also reported for a lookup, and for `--by` or `--distinct` of a trace or request ID.
 
 **Test.** `result_is_partial_if_the_base_level_has_other_ids_groups_or_negations`.
+
+**Former tests.** Commit 583c2e21 replaced or removed `result_is_partial_if_the_base_level_has_other_ids_groups_or_negations`.

@@ -6,3 +6,4 @@
 - **Fix.** The first is a date. A long number counts again after whole minutes or TAI64N. A level is no label.
 - **Rejected.** Whole minutes alone. Two instances can write equal lines within one.
 - **Test.** `a_file_without_a_rotations_name_inherits_a_group_only_for_dated_events` in crates/logfiles/tests/files/access.rs.
+- **Former tests.** Commit 2712abe2 replaced or removed `a_file_without_a_rotations_name_inherits_a_group_only_for_dated_events`.

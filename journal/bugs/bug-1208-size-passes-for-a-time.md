@@ -11,3 +11,4 @@
 - **Left.** Numbers with two signs, such as sorted IDs at the start of lines. `1431830529 x`, `1431830531 x` are also the bytes of a log from 2015, whose copy must add nothing.
 - **Test.** `instances_with_equal_output_count_unless_it_has_dated_events` and `number_in_the_range_of_epoch_times_proves_a_copy_only_as_a_timestamp`, `one_sign_of_an_epoch_time_proves_no_copy` and `known_issue_1208_ascending_numbers_at_the_start_of_lines_prove_no_copy` in crates/logfiles/tests/files/lookalikes.rs.
 - **Last fix.** The decision table of copies-and-runs.md replaces these rules and their tests. No line of another stream is dropped for its numbers. Both files count, with a gap if the parser finds timestamps. `equal_output_of_another_instance_counts_and_is_flagged_if_it_has_timestamps` tests it.
+- **Former tests.** Commit 2712abe2 replaced or removed `instances_with_equal_output_count_unless_it_has_dated_events` and `number_in_the_range_of_epoch_times_proves_a_copy_only_as_a_timestamp` and `one_sign_of_an_epoch_time_proves_no_copy` and `known_issue_1208_ascending_numbers_at_the_start_of_lines_prove_no_copy`.

@@ -9,3 +9,4 @@
 - **Way out.** A source for `jobs` with any `group`, also `default`. `a_log_in_a_subdirectory_needs_no_group_without_signs_of_a_rotation` tests that.
 - **Test.** `known_issue_1227_numbered_log_of_an_ungrouped_source_needs_no_group`.
 - **Last fix.** The decision table of copies-and-runs.md replaces these rules and their tests. The gap is intended. `group = "default"` had no effect before, and now lifts it. `numbered_log_below_a_grouped_glob_is_a_gap_until_its_source_states_a_group` tests it.
+- **Former tests.** Commit 2712abe2 replaced or removed `known_issue_1227_numbered_log_of_an_ungrouped_source_needs_no_group`. The list of bugs names `access/numbered_log_needs_group_of_namesake.py`.

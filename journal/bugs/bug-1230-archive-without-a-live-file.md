@@ -13,3 +13,4 @@
 - **Tests.** `a_possible_rotation_needs_its_group_although_only_another_source_reads_it`, `a_log_in_a_subdirectory_needs_no_group_without_signs_of_a_rotation` and
   `known_issue_1230_rotation_in_a_neutral_directory_without_its_live_file_keeps_its_group` in crates/logfiles/tests/files/access.rs.
 - **Last fix.** The decision table of copies-and-runs.md replaces these rules and their tests. Any name that a source above selects needs its group, whatever the directory is called. `file_with_the_name_of_a_grouped_log_needs_its_group_in_any_directory_below` tests it.
+- **Former tests.** Commit 2712abe2 replaced or removed `a_log_in_a_subdirectory_needs_no_group_without_signs_of_a_rotation` and `known_issue_1230_rotation_in_a_neutral_directory_without_its_live_file_keeps_its_group`.

@@ -19,3 +19,5 @@
 **No rule can fix the rest.** `ERROR [REQUEST] failed {"error":"a","traceId":"T"}` is written both by a client that quotes a foreign answer and by a logger that appends its own context to errors (bug 1299). The other lines of the file can be the same too. Putting the line in both would count one failed request twice in the second case.
 
 **Closed** by [the profile](../design/id-profile.md). A trace ID in an unusual slot beside a request ID makes the event undecided, and `fields.trace_id` decides it. Test: `a_rare_trace_beside_a_request_id_is_undecided`.
+
+**Former tests.** Commit 583c2e21 replaced or removed `the_trace_of_an_error_response_does_not_replace_the_request`.

@@ -17,3 +17,5 @@
 **No rule can fix the rest.** After a rotation, every line of `--- [pay] [billing] [thread]` equals that of a server with one tenant and one user. Only the lines of the `main` thread differ, and a rule on those would give one stream different services before and after its first rotation.
 
 **Closed as ambiguous.** If the first and the third group would be an application and a thread, the event has the source's service, and the first group as its other reading. A configured `service` decides. Test: `an_application_before_its_group_is_undecided_without_a_configured_service`, which replaces the one above.
+
+**Former tests.** Commit 85ecc94c replaced or removed `known_issue_1256_application_group_of_spring_boot`.

@@ -5,3 +5,4 @@
 - **Cause.** A second left the schedule only after a fetch from all nodes, so the schedule grew throughout the outage.
 - **Fix.** A fetch finishes a second for each node that has answered. See also bug 1239.
 - **Test.** `finished_second_is_fetched_again_only_if_its_own_node_was_lost`.
+- **Former tests.** Commit 656abe8d replaced or removed `finished_second_is_fetched_again_only_if_its_own_node_was_lost`.

@@ -12,3 +12,4 @@
 - **Left.** A rotation whose live file left no such sign between two requests: `known_issue_1295_path_filter_follows_a_log_that_comes_and_goes_between_two_polls`.
   A writer that creates `app.log.1` itself leaves the same files, and following it was bug 1294. The same holds for a copy named `app.1.log` beside a truncated `app.log`.
 - **Closed.** A new file with a rotation's name and another writer's log leave the same disk, so it is an `ambiguous` gap if one of its events matches only at the live path. The test is `follow::cursors::unseen_rotation_that_matches_only_at_its_live_path_is_a_gap`.
+- **Former tests.** Commit 656abe8d replaced or removed `known_issue_1295_path_filter_follows_a_log_that_comes_and_goes_between_two_polls`.

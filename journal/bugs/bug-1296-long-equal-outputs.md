@@ -12,3 +12,4 @@
 - **Left.** A run that ends within 2 s of the rotation, with no listing between them (bug 1379). Files that no listing saw as separate generations, if the later run has the older name, or is longer and is compressed or was truncated in place. `cp job.log.1 job.log.2` and logrotate's `copy` leave the same files.
 - **Tests.** `long_equal_outputs_that_precede_the_first_listing_each_count`, `long_equal_outputs_keep_their_ids_at_each_step_of_a_rotation`, `copies_of_a_long_log_count_once_also_after_its_truncation` and `known_issue_1296_long_equal_outputs_under_ascending_numbers_each_count` in crates/logfiles/tests/files/undated.rs, and `matches_in_both_a_file_and_its_possible_copy_are_a_gap` in crates/storage/tests/rotation/undated.rs.
 - **Last fix.** The decision table of copies-and-runs.md replaces these rules and their tests. Length no longer proves a copy. A contrary order is ambiguous. `undecidable_pair_is_flagged_until_repeats_decides_it` tests it.
+- **Former tests.** Commit 2712abe2 replaced or removed `known_issue_1296_long_equal_outputs_under_ascending_numbers_each_count`.

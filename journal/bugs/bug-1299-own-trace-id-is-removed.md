@@ -11,3 +11,5 @@
 **Test.** `the_trace_of_an_error_response_does_not_replace_the_request`.
 
 **Cost.** Bug 1245 is open for other bodies.
+
+**Former tests.** Commit 583c2e21 replaced or removed `the_trace_of_an_error_response_does_not_replace_the_request`.

@@ -11,3 +11,5 @@
 **Test.** `a_line_keeps_its_own_id_beside_another`.
 
 **Cost.** Bug 1246 is partly open.
+
+**Former tests.** Commit 583c2e21 replaced or removed `a_line_keeps_its_own_id_beside_another`.

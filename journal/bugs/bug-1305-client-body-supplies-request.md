@@ -11,3 +11,5 @@
 **Test.** `known_issue_1255_last_word_of_a_message_hides_the_loggers_context` shows that the rule is gone.
 
 **Cost and attempts.** Bug 1255 is open again.
+
+**Former tests.** Commit 583c2e21 replaced or removed `known_issue_1255_last_word_of_a_message_hides_the_loggers_context`.

@@ -11,3 +11,5 @@
 **Test.** `a_nested_request_id_outranks_that_of_a_logged_response`.
 
 **Cost.** The parser version is raised.
+
+**Former tests.** Commit 583c2e21 replaced or removed `a_nested_request_id_outranks_that_of_a_logged_response`.

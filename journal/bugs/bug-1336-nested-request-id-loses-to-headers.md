@@ -11,3 +11,5 @@
 **Tests.** `the_request_id_of_an_object_outranks_that_of_a_response_in_it` and `the_prevalent_request_id_outranks_that_of_a_response_or_an_sdk`. `the_prevalent_request_id_does_not_outrank_a_propagated_one` has the controls.
 
 **Cost.** The parser and segment versions are raised.
+
+**Former tests.** Commit 583c2e21 replaced or removed `the_request_id_of_an_object_outranks_that_of_a_response_in_it` and `the_prevalent_request_id_outranks_that_of_a_response_or_an_sdk` and `the_prevalent_request_id_does_not_outrank_a_propagated_one`.

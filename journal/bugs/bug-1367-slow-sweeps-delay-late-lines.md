@@ -7,3 +7,4 @@
 - **Rejected.** A fixed maximum interval would let one follower of a long unindexed window keep a fleet scanning most of the time.
 - **Not shown.** The restored tests passed without the fix, also on one core beside 40 busy loops, in 41 s and 52 s. That this caused their earlier timeouts is an inference.
 - **Test.** `only_a_sweep_that_reads_much_delays_the_next`. `follow::stack_trace_is_printed_although_many_logs_end_with_a_match` has its old event again, and `follow::limit_applies_to_a_returned_node_although_the_others_have_few_matches` its later sweep.
+- **Former tests.** Commit 656abe8d replaced or removed `only_a_sweep_that_reads_much_delays_the_next`.

@@ -10,3 +10,4 @@
 - **Tests.** `counted_files_keep_their_service_after_the_first_is_deleted`, `counted_files_that_were_written_in_turn_have_one_service` and `known_issue_1368_counted_files_with_unrelated_times_have_one_service` in crates/logfiles/tests/files/names.rs.
 - **Second fix.** The rest is an `ambiguous` gap, only for a `service:` test that passes the stem and not the file's own service, while the file without a number is absent and neither the config nor the first events name a service.
   Other queries stay `complete`. The test is in crates/storage/tests/store/stem_services.rs, and replaces the expected failure.
+- **Former tests.** Commit 783f7096 replaced or removed `known_issue_1368_counted_files_with_unrelated_times_have_one_service`. The list of bugs names `known_issue_1368_numbered_file_has_the_service_of_its_deleted_first_file`.

@@ -13,3 +13,5 @@
 **Cost and attempts.** A table's row such as `0 2026-03-01 10:00:00 declined` equals the line of another logger that starts with a worker's number, and stays an event: `known_issue_1371_dated_row_of_a_table_starts_an_event`.
 
 **Closed.** A row with a past time continues its record, and any other is undecided: see [record-boundaries.md](../design/record-boundaries.md). Counting apostrophes, as the first fix did, caused bug 1391. Test: `a_row_with_a_past_time_continues_its_record`, which replaces the one above.
+
+**Former tests.** Commit 85ecc94c replaced or removed `known_issue_1371_dated_row_of_a_table_starts_an_event`.

@@ -7,3 +7,4 @@
 - **Left.** An edit that the agent does not see in that way, and other plain copies that leave the files of two runs. Both files count, and only a query that matches both has the gap. The fix of 1296 stays, since it ends a silent loss under plain logrotate.
 - **Tests.** `backup_that_an_editor_makes_of_a_long_log_adds_nothing` and `known_issue_1379_backup_that_precedes_the_first_listing_adds_nothing` in crates/logfiles/tests/files/undated.rs, and `matches_in_both_a_file_and_its_possible_copy_are_a_gap` in crates/storage/tests/rotation/undated.rs.
 - **Last fix.** The decision table of copies-and-runs.md replaces these rules and their tests. An editor's backup is ambiguous, also before the first listing, and a match in either file gives the gap. `backup_that_an_editor_makes_is_flagged` tests it.
+- **Former tests.** Commit 2712abe2 replaced or removed `backup_that_an_editor_makes_of_a_long_log_adds_nothing` and `known_issue_1379_backup_that_precedes_the_first_listing_adds_nothing`.

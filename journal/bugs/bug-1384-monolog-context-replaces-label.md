@@ -9,3 +9,5 @@
 **Fix.** Only the file's usual name does.
 
 **Test.** `the_prevalent_request_id_decides_between_a_label_and_the_objects_of_monolog`.
+
+**Former tests.** Commit 583c2e21 replaced or removed `the_prevalent_request_id_decides_between_a_label_and_the_objects_of_monolog`.

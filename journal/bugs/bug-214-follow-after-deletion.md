@@ -14,3 +14,4 @@
   That test's files are exactly those of `sed -i` on a left-out line. Printing it means printing a whole edited log again.
   An unchanged copy of a left-out line gives the follower the same counts, listings and lines as that test. Only the old text tells them apart, so a fix must fetch or hash every left-out line at the start, and then `--limit` bounds nothing. That was not built.
 - **Closed** by the cursors of follow.md. No count is compared any more, and a file that replaces another without later timestamps is an `ambiguous` gap. The test is `follow::replacement_of_a_file_with_a_late_line_is_a_gap`.
+- **Former tests.** Commit 656abe8d replaced or removed `known_issue_214_replacement_of_a_file_cancels_its_late_line`.

@@ -11,3 +11,5 @@
 - **Cost.** One append per query and node. A node that restarts in a first round is `unreachable` for that query. In a large region with agents of f0cb4ee, those refuse a hedged relay's permit, and the coordinator then calls them on another route.
 - **Tests.** `start_refuses_only_the_queries_whose_record_may_be_lost`, `query_is_not_served_again_after_a_power_loss`, `query_that_ran_at_a_restart_is_not_served_again` and `gateway_of_a_large_region_can_permit_calls_only_within_it` in crates/insitu/tests/end_to_end/operations/access.rs.
 - **Undone.** The second fix caused bug 2303, so it is removed with its unit test, and the bug is open again for a power loss and a full disk.
+- **Later.** `query_is_not_served_again_after_a_power_loss` is now `known_issue_418_query_is_not_served_again_after_a_power_loss`.
+- **Former tests.** Commit 91aeac58 replaced or removed `start_refuses_only_the_queries_whose_record_may_be_lost`. The list of bugs names `known_issue_418_query_is_not_served_again_after_a_power_loss`.

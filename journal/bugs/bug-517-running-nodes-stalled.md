@@ -7,7 +7,7 @@
 - **Cause.** Coordinators, relays and owners ran on the network thread. While one decoded or sorted its input, the node answered no poll of any query.
 - **Fix.** Those roles run on *engine threads*, one for each network thread. Moving single functions to the scheduler would have left every future one to be found the same way.
   Their timers stay on the network threads, so a node that cannot receive measures no silence.
-- **Result.** `overload_soak.py heavy 80` had `stalled` answers in two of three runs before (22 of 1,167, none of 896, and 21 of 1,112), and none in two runs after (1,463 and 1,260).
+- **Result.** `overload_soak.py heavy 80`, which is not in the repository, had `stalled` answers in two of three runs before (22 of 1,167, none of 896, and 21 of 1,112), and none in two runs after (1,463 and 1,260).
   The machine's other load varied, so these counts are only indicative.
 - **Cost.** One more thread, and a hand-over between threads for each message of those roles. Its latency was not measured.
 - **Left.** A network thread that gets no core for the stall timeout still makes its node `stalled`.

@@ -19,3 +19,5 @@
 **What is left.** A gap of over 16 lines, or one before the first frame in another layout. Test: `known_issue_624_long_gap_in_a_stack_trace`.
 
 **Closed as ambiguous.** Any lookahead has a limit, so a frame with a header that still starts an event is now marked as a possible continuation, and no setting decides it. The test for a frame needs only the line itself, so nothing more is withheld. Test: `a_stack_frame_that_starts_an_event_is_undecided`, which replaces the one above.
+
+**Former tests.** Commit 85ecc94c replaced or removed `known_issue_624_long_gap_in_a_stack_trace`. The list of bugs names `known_issue_624_stack_trace_stays_whole_across_17_lines_of_other_threads`.

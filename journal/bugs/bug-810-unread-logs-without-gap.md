@@ -9,3 +9,4 @@
   the running agent remembers across rotations of `a.log`. Anything else, also in a subdirectory, is an `ambiguous` gap, and so are a table with a header and such a file that cannot be opened. The gap ends 14 hours after the last write.
   The change time alone is not enough: instances that start together, and `cp -p`, give all files one. So the file must be older than its last write, and renamed after it or born over 2 s before its successor.
   While such a gap exists each listing walks the directories, since a write changes none. The tests are in crates/logfiles/tests/files/unread_logs.rs.
+- **Former tests.** Commit 783f7096 replaced or removed `known_issue_810_ambiguous_rotation_is_read_or_a_problem`.

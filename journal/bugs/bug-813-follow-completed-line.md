@@ -8,3 +8,4 @@
 - **No fix keeps all three rules,** which are that a dead writer's last bytes are printed while the follower runs, that each whole line is printed, and that nothing is printed twice.
   Take any delay after which the first rule prints a fragment, and a second writer that completes its line just after that. Until then both files are equal, so both fragments are printed, and the second rule then breaks the third.
 - **Closed** by the cursors of follow.md: the node holds a fragment back until its line, its generation or the follower ends, and a notice shows it meanwhile. The test is `follow::cursors::line_without_its_newline_is_a_notice_until_it_is_complete`.
+- **Former tests.** Commit 656abe8d replaced or removed `known_issue_813_line_that_is_completed_late_is_returned_once`.

@@ -9,3 +9,5 @@
 **Test.** `upgrades::resumed_export_is_truncated_if_a_node_cannot_check_its_files` in the simulation.
 
 **Cost.** During an upgrade every resumed export is `truncated`, and so is one of an older client.
+
+**Former tests.** Commit 7d099d52 replaced or removed `resumed_export_is_truncated_if_a_node_cannot_check_its_files`.

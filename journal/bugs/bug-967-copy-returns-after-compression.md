@@ -5,3 +5,4 @@
 - **Cause.** A copy was compared only with files that had an identity, which a new archive lacks for one listing.
 - **Fix.** Content that the last listing dropped is compared with new files too, also if it has been compressed itself.
 - **Test.** `copy_adds_nothing_after_it_or_its_source_is_compressed` in crates/logfiles/tests/files/lookalikes.rs.
+- **Former tests.** Commit 2712abe2 replaced or removed `copy_adds_nothing_after_it_or_its_source_is_compressed`.
