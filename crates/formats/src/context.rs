@@ -221,6 +221,8 @@ impl FileLayout {
             2 * (count_times(true) - count_times(false)) > lines.len();
         layout.header_rules.has_syslog_tags =
             text::syslog::has_tagged_lines(&lines, layout.header_rules);
+        layout.header_rules.has_columns_before_time =
+            text::user_column::has_columns_before_time(&lines);
         let count_levels = |has_late_levels| {
             let rules = HeaderRules {
                 has_late_levels,

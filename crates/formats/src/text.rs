@@ -18,6 +18,7 @@ pub mod pairs;
 pub mod syslog;
 pub mod template;
 pub mod tokens;
+pub mod user_column;
 mod wrapper_header;
 
 use crate::context::FileLayout;
@@ -289,7 +290,8 @@ fn add_derived_fields<'a>(
         .as_ref()
         .filter(|_| !header.is_time_trailing)
         .map_or(0..0, |(_, range)| range.clone());
-    let mut client_range = layout::add_request_fields(record, line);
+    let mut output_start = None;
+    let mut client_range = layout::add_request_fields(record, line, file.header_rules);
     if header.is_level_leading {
         error_context::add_fields(record, &text[header.message_start..]);
     }
@@ -306,7 +308,9 @@ fn add_derived_fields<'a>(
                 client_range = Some(start..end);
             }
         } else if header.time.is_some() {
-            layout::LEVEL_ROWS.add_fields(record, line, header.message_start);
+            output_start = header.skip_inner_header(line);
+            let start = output_start.unwrap_or(header.message_start);
+            layout::LEVEL_ROWS.add_fields(record, line, start);
         }
     }
     if let Some(range) = client_range {
@@ -322,6 +326,7 @@ fn add_derived_fields<'a>(
     }
     if !header.is_level_leading
         && let Some(level) = crash::find_message_level(&line[header.message_start..], record.arena)
+            .or_else(|| crash::find_report_level(&line[output_start?..], record.arena))
     {
         record.add_level(b"", level, Rank::new(Origin::Message, priority::HEADER));
     }

@@ -24,8 +24,8 @@ use crate::structured::json_scanner::Scalar;
 use crate::structured::{journal, json, logfmt};
 use crate::tables::records::{
     BLOCK_STARTS, CAUSE_PREFIXES, DRIVER_DETAILS, ELIXIR_EXCEPTION_PREFIX, ELIXIR_REPORT_LINES,
-    GO_OUTERMOST_FUNCTION, GROUP_TRACEBACK, HTTP_METHODS, RECORD_STARTS, RESPONSE_REPORTS,
-    TRACEBACK,
+    GO_OUTERMOST_FUNCTION, GROUP_TRACEBACK, HTTP_METHODS, MARKED_FRAME, RECORD_STARTS,
+    RESPONSE_REPORTS, TRACEBACK,
 };
 use crate::tables::{equals_any, starts_with_any};
 use crate::text::header::{Header, parse_level_line};
@@ -460,11 +460,24 @@ fn is_served_request(head: &[u8], level: Option<Level>) -> bool {
         head.split(|&byte| byte == b'|')
             .any(|cell| is_status(cell.trim_ascii()))
     };
-    let has_protocol = || memchr::memmem::find(head, b"HTTP/").is_some();
-    words.any(|word| equals_any(word, &HTTP_METHODS))
-        && words.next().is_some_and(|path| path[0] == b'/')
-        && (words.any(is_status) || head.len() == KEPT_HEAD_BYTES || has_earlier_status())
-        && (level.is_none() || has_protocol())
+    let (Some(method), Some([b'/', ..])) = (
+        words.find(|word| equals_any(word, &HTTP_METHODS)),
+        words.next(),
+    ) else {
+        return false;
+    };
+    let is_cut = head.len() == KEPT_HEAD_BYTES;
+    if level.is_none() {
+        return words.any(is_status) || is_cut || has_earlier_status();
+    }
+    // A logger's sentence may mention a request too. In an access line, the status directly follows the protocol.
+    let is_quoted = head[..method.as_ptr().addr() - head.as_ptr().addr()].ends_with(b"\"");
+    let is_prose = |word: &[u8]| word.len() > 2 && word.iter().all(u8::is_ascii_alphabetic);
+    words.next().is_some_and(|word| word.starts_with(b"HTTP/"))
+        && match words.find(|word| *word != b"status:") {
+            Some(word) if is_status(word) => is_quoted || !words.any(is_prose),
+            _ => is_quoted && is_cut && words.next().is_none() || has_earlier_status(),
+        }
 }
 
 /// Whether `line` is an access line without a timestamp, with no word before its method other than an address.
@@ -714,6 +727,13 @@ impl<'a> Trial<'a> {
         if let Some(regex) = self.event_start {
             return (!regex.is_match(line)).into();
         }
+        let is_marked_frame = state.trace_phase == TracePhase::InTraceback
+            && !state.awaits_first_frame
+            && line.starts_with(MARKED_FRAME.as_bytes());
+        let line = match is_marked_frame {
+            true => self.arena.alloc_slice_copy(&[b" ", &line[1..]].concat()),
+            false => line,
+        };
         if std::mem::take(&mut state.awaits_prefixed_frame)
             && (state.traceback.clone()).is_some_and(|mut it| !it.is_continued_by(line))
             || self.starts_own_trace(state, line) && !self.start_listed_trace(state)

@@ -11,8 +11,8 @@ use crate::framing::{repeated_header, wrapped};
 use crate::scan::{find_any, is_blank, parse_decimal, skip_while};
 use crate::tables::records::{
     CAUSE_PREFIXES, CAUSE_STEMS, GROUP_TRACEBACK, INCIDENT_STEMS, LIST_NOUNS, PARTIAL_COUNT_WORDS,
-    REMOTE_STEMS, START_UP_STEMS, SUPPRESSED_PREFIX, TRACEBACK, TRACEBACK_FRAME, TRACEBACK_QUOTE,
-    XML_LEVEL_TAGS, XML_TIME_TAG,
+    REMOTE_STEMS, REMOTE_TRACEBACK_SUFFIX, START_UP_STEMS, SUPPRESSED_PREFIX, TRACEBACK,
+    TRACEBACK_FRAME, TRACEBACK_QUOTE, XML_LEVEL_TAGS, XML_TIME_TAG,
 };
 use crate::tables::{equals_any, starts_with_any};
 use crate::text::header::parse_level_line;
@@ -153,7 +153,11 @@ impl TracePhase {
     pub fn is_ended_by(self, line: &[u8]) -> bool {
         match self {
             TracePhase::AfterFrames => may_start_trace(line),
-            TracePhase::InTraceback | TracePhase::AfterTraceback => is_traceback_start(line),
+            TracePhase::InTraceback | TracePhase::AfterTraceback => {
+                is_traceback_start(line)
+                    || find_type_name(line)
+                        .is_some_and(|name| name.ends_with(REMOTE_TRACEBACK_SUFFIX.as_bytes()))
+            }
             _ => false,
         }
     }
@@ -165,6 +169,16 @@ fn find_xml_level(line: &[u8]) -> Option<&[u8]> {
     line.trim_ascii_start()
         .strip_prefix(start)?
         .strip_suffix(end)
+}
+
+/// Whether the first of `lines` names an exception after other words, as `Failed: TypeError: text` does, and frames follow.
+fn has_labelled_trace<'a>(mut lines: impl Iterator<Item = &'a [u8]>) -> bool {
+    let head = lines.next().unwrap_or_default();
+    head.split(|&byte| byte == b' ').any(has_exception_name)
+        && lines.any(|line| {
+            is_frame(line) && is_inside_trace(line)
+                || is_any_frame(line) && memchr::memmem::find(line, b":in ").is_some()
+        })
 }
 
 /// Reviews the level of `record`, whose `text` has several lines. With a stack trace, an event without a level is an error.
@@ -203,6 +217,10 @@ pub fn review_level(record: &mut Record<'_>, format: &Format, text: &[u8]) {
         && let Some(level) = Level::parse(name)
     {
         record.add_level(arena.alloc_slice_copy(name), level, rank);
+        return;
+    }
+    if lacks_level(record) && has_labelled_trace(lines.clone()) {
+        record.add_level(b"", Level::Error, rank);
         return;
     }
     let Some(exception) = lines.find(|line| may_start_trace(line)) else {

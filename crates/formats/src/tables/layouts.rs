@@ -170,7 +170,8 @@ pub const LEVEL_ROWS: &[Row] = &[
     // MySQL 8 and PgBouncer.
     create_level_row(Level::Info, "{:number} [System] [MY-{}]"),
     create_level_row(Level::Info, "[{:number}] LOG"),
-    // NestJS.
+    // A tag before the level, and NestJS, which has a context there.
+    create_row("LOG [{@level:level}]"),
     create_level_row(Level::Info, "LOG [{:span}]"),
     // logr's stdr, whose other records start with a verbosity.
     create_level_row(Level::Error, "\"msg\"={:quoted} \"error\"={:rest}"),

@@ -11,6 +11,7 @@ use crate::tables::{ends_with_any, equals_any};
 use crate::text::inner_time::{find_inner_time, is_in_trailing_pair, is_mentioned_column};
 use crate::text::syslog::{self, SyslogHeader};
 use crate::text::tokens::{Column, IdColumn, LevelColumn, skip_separators};
+use crate::text::user_column::ClientColumns;
 use crate::text::wrapper_header;
 use crate::time::suffix::SuffixRules;
 use crate::time::timestamp::{Date, Timestamp, Zone};
@@ -38,6 +39,8 @@ pub struct HeaderRules {
     pub application_hash: Option<u32>,
     /// Most lines have a host and a tag after their timestamp, so those words are no sentence on any line.
     pub has_syslog_tags: bool,
+    /// Access lines have a request's ID or other columns of the server where the usual layout has only the user.
+    pub has_columns_before_time: bool,
 }
 
 #[derive(Default)]
@@ -165,6 +168,29 @@ impl<'a> Header<'a> {
             && words.count() <= 1
     }
 
+    /// Where the program's message starts in `line`, if this header is a wrapper's and a second timestamp follows it.
+    #[inline]
+    pub fn skip_inner_header(&self, line: &[u8]) -> Option<usize> {
+        const MAX_BYTES: usize = 64;
+        let message = &line[self.message_start..];
+        let text = &message[..message.len().min(MAX_BYTES)];
+        let has_clock = |bytes: &[u8]| matches!(bytes, [b'0'..=b'9', b':', _, _, b':']);
+        (matches!(text, [b'0'..=b'9' | b'[', ..]) && text.windows(5).any(has_clock))
+            .then_some(())?;
+        // A skeleton needs the same result for all digits, so they become those of 2011-11-11 11:11:11.
+        let mut masked = [0; MAX_BYTES];
+        for (target, &byte) in masked.iter_mut().zip(text) {
+            *target = if byte.is_ascii_digit() { b'1' } else { byte };
+        }
+        let colon = find_any(text, 0, [b':']);
+        if let Some(year) = memchr::memmem::rfind(&masked[..colon], b"1111") {
+            masked[year..year + 2].copy_from_slice(b"20");
+        }
+        let inner = Header::parse(&masked[..text.len()], HeaderRules::default());
+        (inner.is_time_leading && inner.level.is_none() && inner.message_start < text.len())
+            .then_some(self.message_start + inner.message_start)
+    }
+
     /// Returns the length of syslog's `<PRI>`, and whether it has RFC 5424's version.
     #[inline(always)]
     fn parse_priority_and_time(&mut self, line: &'a [u8]) -> (usize, bool) {
@@ -204,7 +230,7 @@ impl<'a> Header<'a> {
     /// Searches the first columns for one that starts with the event's timestamp. Returns whether it has a date.
     #[inline]
     fn find_time_column(&mut self, line: &'a [u8]) -> bool {
-        let bracket = skip_client_columns(line).or_else(|| Some(find_user_column(line)?.end + 1));
+        let bracket = skip_client_columns(line);
         let (mut index, first_column) = bracket.map_or((self.message_start, 0), |index| (index, 3));
         let (mut word_count, mut level, mut ids) = (0, None, None);
         for column_index in first_column..MAX_COLUMN_COUNT {
@@ -254,7 +280,7 @@ impl<'a> Header<'a> {
                     && (column_index == 0 || timestamp.date != Date::Absent);
             }
             let column = Column::parse(line, index);
-            index = column.end;
+            index = find_user_after(line, &column, self.rules).map_or(column.end, |user| user.end);
             self.take_qualified_level(line, &column, word_count);
             if let Some(found) = column
                 .find_level(column_index == 0)
@@ -343,14 +369,19 @@ impl<'a> Header<'a> {
             return;
         }
         let (mut word_count, mut is_first_word) = (0, true);
-        let mut previous = None;
+        let (mut previous, mut user_end) = (None, None);
         for column_index in 0..MAX_COLUMN_COUNT as u8 {
+            if let Some(end) = user_end.take() {
+                index = end;
+                continue;
+            }
             index = skip_separators(line, index);
             if matches!(line[index..], [] | [b'"', ..] | [b'{', b'"', ..]) {
                 return;
             }
             let column = Column::parse(line, index);
             index = column.end;
+            user_end = find_user_after(line, &column, self.rules).map(|user| user.end);
             if self.level.is_none() {
                 if (word_count == 0 && self.take_letter_level(line, &column, previous))
                     || self.take_level(line, &column, is_first_word, word_count == 0)
@@ -663,23 +694,12 @@ pub(super) fn skip_client_columns(line: &[u8]) -> Option<usize> {
         .then_some(end + b" - - ".len())
 }
 
-/// The user of `192.0.2.1 - USER [10/Jan/2027:…] "`. The client chooses that text, and the server escapes only its quotes.
+/// The user's name, if `column` of `line` is the dash that precedes it in an access line.
 #[inline]
-pub(super) fn find_user_column(line: &[u8]) -> Option<Range<usize>> {
-    let is_address_byte = |byte: u8| byte.is_ascii_hexdigit() || matches!(byte, b'.' | b':');
-    let address_end = skip_while(line, 0, is_address_byte);
-    let rest = line[address_end..].strip_prefix(b" - ")?;
-    str::from_utf8(&line[..address_end])
-        .ok()?
-        .parse::<std::net::IpAddr>()
-        .ok()?;
-    let columns = rest[..memchr::memchr(b'"', rest)?].strip_suffix(b"] ")?;
-    let (user, time) = columns.split_at(memchr::memmem::rfind(columns, b" [")?);
-    // A dash for an absent value shows a layout with further columns.
-    let has_more_columns =
-        user.starts_with(b"- ") || user.ends_with(b" -") || user.starts_with(b"[");
-    let start = line.len() - rest.len();
-    (!has_more_columns && time.get(4) == Some(&b'/')).then_some(start..start + user.len())
+fn find_user_after(line: &[u8], column: &Column<'_>, rules: HeaderRules) -> Option<Range<usize>> {
+    (column.whole == b"-").then_some(())?;
+    Some(ClientColumns::find(line, rules)?.user)
+        .filter(|user| user.start == column.end + 1 && line[user.clone()] != *b"-")
 }
 
 /// A time of day counts only in the first columns, and a number since the epoch only in the first.

@@ -9,7 +9,9 @@ use crate::scan::{find_any, find_closing_quote, skip_alphanumeric, skip_while};
 use crate::tables::crashes;
 use crate::tables::layouts::{self, COMMENT_PREFIX, RequestRow, Row};
 use crate::tables::levels::{LETTERS, RARE_LETTERS, SYMBOLS};
+use crate::text::header::HeaderRules;
 use crate::text::template::{Captures, Class, Slot, Template};
+use crate::text::user_column::ClientColumns;
 use crate::{Level, Role};
 use bumpalo::Bump;
 use std::ops::Range;
@@ -164,7 +166,11 @@ static REQUEST_LAYOUTS: LazyLock<Vec<RequestLayout>> = LazyLock::new(|| {
 /// Adds the fields of `line` if it has a quoted HTTP request. Returns the range from the request to the end of the
 /// last column, which holds text that clients chose.
 #[inline]
-pub fn add_request_fields<'a>(record: &mut Record<'a>, line: &'a [u8]) -> Option<Range<usize>> {
+pub fn add_request_fields<'a>(
+    record: &mut Record<'a>,
+    line: &'a [u8],
+    rules: HeaderRules,
+) -> Option<Range<usize>> {
     let mut quote = memchr::memchr(b'"', line)?;
     line[..quote].strip_suffix(b" ")?;
     let (mut closing, _) = find_closing_quote(line, quote + 1)?;
@@ -210,10 +216,10 @@ pub fn add_request_fields<'a>(record: &mut Record<'a>, line: &'a [u8]) -> Option
             .unwrap_or(end);
     }
     // The rows match backwards, so they split a user's name at its spaces.
-    if let Some(user) = super::header::find_user_column(line) {
+    if let Some(ClientColumns { client, user }) = ClientColumns::find(line, rules) {
         for (slot, value) in &mut captures {
             match slot.names[..] {
-                ["client"] => *value = &line[..user.start - " - ".len()],
+                ["client"] => *value = &line[client.clone()],
                 ["user"] => *value = &line[user.clone()],
                 _ => {}
             }

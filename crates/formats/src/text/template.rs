@@ -6,10 +6,12 @@
 //! A slot is `{names:class}`. `|` separates several names, and a slot without one is skipped. `@time` and `@level`
 //! supply those canonical fields. [`Class`] lists the classes.
 
+use crate::Level;
 use crate::id::is_uuid;
 use crate::scan::{
     find_any, find_closing_quote, find_last, is_blank, skip_alphanumeric, skip_while,
 };
+use crate::tables::levels::Usage;
 use bumpalo::collections::Vec as ArenaVec;
 
 /// Every class treats all digits alike, which skeletons rely on.
@@ -42,6 +44,8 @@ pub enum Class {
     Command,
     /// One upper-case letter.
     Letter,
+    /// The name of a level that is no ordinary word in its letter case.
+    Level,
     /// One punctuation mark.
     Symbol,
 }
@@ -86,6 +90,7 @@ impl Class {
             "code" => Class::Code,
             "command" => Class::Command,
             "letter" => Class::Letter,
+            "level" => Class::Level,
             "symbol" => Class::Symbol,
             _ => panic!("a template has the unknown class {name}"),
         }
@@ -167,6 +172,13 @@ impl Slot {
                 .then_some(end)?
             }
             Class::Letter => line.get(start)?.is_ascii_uppercase().then_some(start + 1)?,
+            Class::Level => {
+                let name = &line[start..skip_while(line, start, |byte| byte.is_ascii_alphabetic())];
+                let (_, usage) = Level::parse_with_usage(name)?;
+                let is_uppercase = name.iter().all(u8::is_ascii_uppercase);
+                (usage == Usage::Plain || usage == Usage::Marked && is_uppercase)
+                    .then_some(start + name.len())?
+            }
             Class::Symbol => line
                 .get(start)?
                 .is_ascii_punctuation()

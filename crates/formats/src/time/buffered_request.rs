@@ -35,7 +35,8 @@ pub fn find_buffered_time<'a>(
     let remaining_time = fields.iter().find_map(|field| match field.name {
         b"duration_ms" => (str::from_utf8(field.value).ok()?.parse::<u32>().ok())
             .map(|milliseconds| Micros::from(milliseconds) * 1_000),
-        b"request_time" | b"rt" => Some(0),
+        // nginx writes seconds with three decimals, and Apache a whole number.
+        b"request_time" | b"rt" => matches!(field.value, [.., b'.', _, _, _]).then_some(0),
         _ => None,
     })?;
     let time = (clock.peek_time(timestamp)).filter(|_| timestamp.zone != Zone::Absent)?;

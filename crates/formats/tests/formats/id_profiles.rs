@@ -612,3 +612,13 @@ fn id_that_the_end_of_a_file_cuts_names_no_trace() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the column is not read as an ID")]
+fn known_issue_2663_an_optional_id_in_place_of_the_user_is_an_id() {
+    let log = ["-", "TRACE_ID"].map(|id| {
+        format!("192.0.2.7 - {id} [05/Mar/2024:10:00:00 +0000] \"GET / HTTP/1.1\" 200 5\n")
+    });
+    let ids = crate::support::list_values(&log.concat(), "trace_id");
+    assert_ne!(ids[1], "-", "the column is not read as an ID");
+}
