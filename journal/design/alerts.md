@@ -36,9 +36,30 @@ A trace whose steps are all on the lost node vanishes, and is no part of the sha
 Its 30th fleet refuted my first version: a baseline that is taken beside one loss has moved matches, which a second loss keeps in place when the first ends. It also lacks the traces that the first loss hides. So such a baseline now has the range of all counts and shares since the first loss, for up to `hold`.
 It models the results, so the scripts of these bugs cover the requests.
 
+That decrease is net of new matches, so a growing incident released the moved ones (2648). A lost pair lowers no group (2655), and a rule with `group` has no other group (2654).
+
+| Option, by reasoning | Result |
+| --- | --- |
+| Drop the bound by the decrease | The failure of the database's agent hides every incident again |
+| Count the baseline's window again after the loss | Late lines look like moved matches |
+| **Take from each sampled timeline the groups that it falls to without each node** | Chosen, as a second bound beside the first. Only a node with the deciding event or a pair has such targets |
+
+A timeline has only the service, node, path and level of its events. For another field the target is any group, and that bound does not grow, since it would hide every incident for `hold`.
+A generated test runs the real sample on random timelines under a growing load. It cannot hold the bound of split traces to that growth, so its load is steady if the lost node has pairs.
+
+## Which groups a `<` condition remembers
+
+A group that exists for one evaluation fires for a day. A running request has such a group (2658), and so has a trace whose value was in a deleted log (2641). So a pattern's groups come from a second count, which ends `settle` ago and
+starts `lookback` after the last deletion. It needs no baseline. With pods or short retention that count could be empty for ever, which would hide alerts. So once deletions have been in the window for longer than one can stay there,
+it includes their time, and only the baselines and the exclusion of the absent value protect it. A request that logs its value later than `settle` still creates a group.
+
+## Absences beside a deletion
+
 A query doubts an absence for `margin`, an hour, after a deleted log, and for 15 more minutes after `node leave`. With one scale-in an hour, no absence alert would ever start (2143).
 Alerts use `lookback` and the time of the removal instead. `{finished} and not {enqueued}` needs more if jobs are long. A request with a short margin then has more matches.
 My first version asked that only after a deletion, and fired falsely if the terminated node had enqueued all jobs. Now every evaluation asks, and the state has the time of the last difference.
+That margin first had `settle` added, to reach the events after the window, which missed jobs of 60 to 90 s (2646) and took a late negated step for an early one under `until` (2657).
+Now it is `lookback` alone, and a difference is confirmed on a window that ends now, where the margins differ only before it.
 A rule that has seen no long job before the termination has the same logs as 2143, and still fires (2261).
 
 ## The HTTP client

@@ -19,6 +19,8 @@ use insitu_query::{Dating, Micros, Resolution};
 /// Why a trace that is named by a request ID is only possible while there is a gap.
 pub const UNPAIRED_REASON: &str =
     "a missing or partial node, or a deleted log, may link this request ID to a trace";
+/// The start of the reason of a match whose request may still be running.
+pub const UNSETTLED_REASON: &str = "newer than --settle";
 /// Why an absence is only possible near the time of a deleted log.
 pub const DELETED_LOG_REASON: &str =
     "a log of that time has been deleted or has no timestamps, so a negated step may have occurred";
@@ -185,7 +187,7 @@ impl Outcome {
             }
             Outcome::UnpairedRequest | Outcome::DeletedLogPair => UNPAIRED_REASON.into(),
             Outcome::UnsettledAbsence => {
-                "newer than --settle, so a negated step may still occur".into()
+                format!("{UNSETTLED_REASON}, so a negated step may still occur")
             }
             Outcome::DeletedLogAbsence => DELETED_LOG_REASON.into(),
             Outcome::PossibleNegatedMatch => "the negated pattern has a possible match".into(),
@@ -202,7 +204,7 @@ impl Outcome {
             Outcome::UncoveredCall => UNCOVERED_CALL_REASON.into(),
             Outcome::UnknownSpanDuration => "the span has one event, which states no duration".into(),
             Outcome::UncoveredSpan => "a missing or deleted log may change the span's duration".into(),
-            Outcome::UnsettledSpan => "newer than --settle, so the span may still be running".into(),
+            Outcome::UnsettledSpan => format!("{UNSETTLED_REASON}, so the span may still be running"),
             Outcome::Undecided => "too many combinations of events to test them all".into(),
             Outcome::UncertainPair(first, second) => {
                 describe_pair(&events[first as usize], &events[second as usize], clocks)

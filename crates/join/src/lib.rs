@@ -48,8 +48,9 @@ pub use clocks::{ClockOffset, Clocks, OffsetPeriod, TraceEvent};
 pub use collector::{JoinResult, Winner};
 pub use copies::{CopyEvidence, ReusableSteps, get_copy_window, split_overlapping};
 pub use evaluator::{
-    DELETED_LOG_REASON, Match, MatchContext, UNCOVERED_CALL_REASON, UNPAIRED_REASON, Verdict,
-    find_match, find_match_with_any_duration, find_match_with_duration, find_match_with_spans,
+    DELETED_LOG_REASON, Match, MatchContext, UNCOVERED_CALL_REASON, UNPAIRED_REASON,
+    UNSETTLED_REASON, Verdict, find_match, find_match_with_any_duration, find_match_with_duration,
+    find_match_with_spans,
 };
 pub use id_filter::IdFilter;
 pub use owner::{JoinRequest, count_useful_threads, join_batches, join_passes, read_fingerprints};

@@ -32,7 +32,8 @@ pub struct NodeCoverage {
     pub services: Vec<String>,
     /// The paths of the unread archives that the node judged by their dates to lie outside the window.
     pub assumed: Vec<String>,
-    /// When a node that the query lost last answered a ping, if that is known, or when a terminated one was removed.
+    /// When a node that the query lost last answered a ping, if that is known, or when a terminated one of
+    /// this name was removed.
     pub last_seen: Option<Micros>,
 }
 

@@ -1,17 +1,20 @@
 //! Evaluates the alerts of the saved queries, and sends them to Alertmanager. docs/guide/alerts.md has the rules.
 //!
 //! Replicas share nothing. Each repeats its firing alerts with an expiry and never sends a resolve, so an alert ends
-//! only once no replica has it. `observation` runs the requests, with a `sample` of a pattern's timelines. `state` decides
-//! what fires by their `losses` and by the `baselines` from before those, `state_file` stores that, and `message` words it.
+//! only once no replica has it. `observation` and `recounts` run the requests, with a `sample` of a pattern's timelines
+//! and its `targets`. `state` decides what fires by their `losses` and by the `baselines` from before those,
+//! `state_file` stores that, and `message` words it.
 
 mod alertmanager;
 mod baselines;
 mod losses;
 mod message;
 mod observation;
+mod recounts;
 mod sample;
 mod state;
 mod state_file;
+mod targets;
 
 pub use alertmanager::{Alertmanager, AlertmanagerError};
 pub(crate) use state::AlertState;
@@ -119,10 +122,9 @@ pub(crate) async fn run_rule(
         sleep(to_duration(phase % MAX_START_DELAY)).await;
         let mut has_write_error = false;
         loop {
-            let negation_time = state.lock().early_negation_time;
+            let history = state.lock().get_history();
             let result =
-                observation::observe_query(&context.client, &query, rule.condition, negation_time)
-                    .await;
+                observation::observe_query(&context.client, &query, rule.condition, history).await;
             let new_problem = state.lock().apply_result(&rule, result, get_current_time());
             if let Some(problem) = new_problem {
                 crate::print_warning(format_args!("alert {:?}: {problem:?}", query.name));

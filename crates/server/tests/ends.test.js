@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { describe, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { repeat, setUpUi } from "./browser.js";
+import { getTraceId, repeat, setUpUi } from "./browser.js";
 
 const createEvent = (seconds, msg) => ({
   time: new Date(Date.now() + 1000 * seconds).toISOString(),
@@ -65,6 +65,34 @@ describe("a server with the agents' clock", () => {
       assert.ok(records.at(-1).count.total === 1 || /ahead/.test(summary), `${records.length - 1} lines`);
     });
   }
+});
+
+describe("calls that are dated 50 minutes ahead", () => {
+  const createCall = (service, spanId, fields) => [
+    createEvent(-9000, "started"),
+    ...repeat(10, (index) => ({
+      ...createEvent(3000 + index, "called"),
+      service,
+      trace_id: getTraceId(index),
+      span_id: spanId.repeat(16),
+      ...fields,
+    })),
+  ];
+  const ui = setUpUi(
+    {
+      gateway: createCall("gateway", "1"),
+      payment: createCall("payment", "2", { parent_span_id: "1".repeat(16) }),
+    },
+    {},
+  );
+
+  test("an edge opens the traces that it has counted", async () => {
+    await ui.openQuery("", { view: "graph" });
+    await ui.waitForText("#coverage", "COMPLETE");
+    await ui.page.click('#results a:text("gateway → payment")');
+    await ui.waitForText("#summary", /^10 traces/);
+    await ui.page.locator("#histogram[aria-busy=false]").waitFor();
+  });
 });
 
 describe("a server whose clock is 15 s behind", () => {

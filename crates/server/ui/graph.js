@@ -1,9 +1,17 @@
 // The service graph of all traces or of a query's, as a drawing and a table. An edge opens its traces.
 
 import { streamRevisions } from "./api.js";
+import { ChartQueries } from "./chart-queries.js";
 import { createButton, createElement, getElement } from "./dom.js";
 import { exportTable } from "./export.js";
-import { cleanText, formatCount, formatMilliseconds, formatQuantity, formatShare } from "./format.js";
+import {
+  addMilliseconds,
+  cleanText,
+  formatCount,
+  formatMilliseconds,
+  formatQuantity,
+  formatShare,
+} from "./format.js";
 import { drawGraph, isFailing } from "./graph-drawing.js";
 import { detectCommand, formatTerm } from "./query-text.js";
 import { createCoverage, createSummary, describeWait, finishSummary, hasLoss } from "./summary.js";
@@ -145,6 +153,22 @@ function showEdges(query, result, drawnCount = DEFAULT_DRAWN_EDGE_COUNT) {
 }
 
 /**
+ * The end of a result that has none: that of its coverage, or after the newest event that is dated ahead of that.
+ * @param {Parameters} query
+ * @param {Summary} summary
+ * @param {number} startTime When the page asked for the result, by `performance.now`.
+ * @param {AbortSignal} signal
+ */
+async function findEnd({ nodes }, summary, startTime, signal) {
+  const since = summary.coverage.until;
+  const queries = new ChartQueries("search", { query: "*", nodes, since, limit: "1" }, summary, signal);
+  const newest = (await queries.runQuery("search", {}).catch(() => undefined))?.line?.[0];
+  // An earlier event may have been written after the result.
+  const isAhead = newest && Date.parse(newest.time) - Date.parse(since) > performance.now() - startTime;
+  return isAhead ? addMilliseconds(newest.time, 1) : since;
+}
+
+/**
  * @param {Parameters} parameters
  * @param {AbortSignal} signal
  */
@@ -163,6 +187,7 @@ export async function showGraph(parameters, signal) {
   );
   getElement("main").className = "graph";
   progress.textContent = "Searching";
+  const startTime = performance.now();
   const revisions = streamRevisions("graph", { ...query, revisions: "true" }, signal, (record) => {
     progress.textContent = `Searching: ${describeWait(record)}`;
   });
@@ -171,13 +196,16 @@ export async function showGraph(parameters, signal) {
   try {
     for await (const result of revisions) {
       summary = result.summary;
+      const needsEnd = summary.final && summary.status !== "refused" && !summary.query.until;
+      const end = needsEnd ? await findEnd(query, summary, startTime, signal) : summary.coverage.until;
+      if (signal.aborted) return;
       getElement("coverage").replaceChildren(createCoverage(summary));
       if (summary.status === "refused") return;
       getElement("summary").replaceChildren(...createSummary({ ...summary, first_seen: undefined }, "trace"));
       const fixedQuery = {
         ...query,
         since: summary.query.since ?? "all",
-        until: summary.query.until ?? summary.coverage.until,
+        until: summary.query.until ?? end,
       };
       const { since, until } = fixedQuery;
       getElement("summary")

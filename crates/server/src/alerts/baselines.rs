@@ -2,9 +2,10 @@
 //!
 //! The remaining logs cannot show that a trace has lost the event with its group's value, or the pair that joined its parts.
 
-use super::losses::Evidence;
+use super::losses::{Evidence, Loss};
 use super::observation::{Group, Observation};
 use super::sample::NodeShares;
+use super::targets::Target;
 use insitu_query::Micros;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -27,6 +28,9 @@ struct Baseline {
     counts: Vec<(Group, CountRange)>,
     /// Of the groups that `counts` lacks.
     other_count: u64,
+    /// See [`Observation::ungrouped_total`].
+    #[serde(default)]
+    total: u64,
     shares: NodeShares,
     evidence: Evidence,
 }
@@ -38,19 +42,43 @@ pub(super) struct Baselines(Vec<Baseline>);
 /// The bounds of the matches that the lost nodes of the baselines may have added to the groups of one observation.
 #[derive(Default)]
 pub(super) struct AddedMatches {
-    /// For each baseline, the most matches that have changed their group, and its lowest counts.
-    moves: Vec<(u64, BTreeMap<Group, u64>)>,
+    moves: Vec<Moves>,
     /// Further parts of traces that have lost a pair.
     split_count: u64,
+}
+
+/// The matches that the lost nodes of one baseline may have moved to other groups.
+struct Moves {
+    /// The bound for any group, by the decrease of the others. New matches can hide that decrease.
+    count: u64,
+    /// The bounds by the timelines.
+    targets: BTreeMap<Target, u64>,
+    /// The baseline's lowest.
+    counts: BTreeMap<Group, u64>,
+}
+
+impl Moves {
+    fn compute_max_count(&self, group: &Group, count: u64) -> u64 {
+        let value = group.first().cloned();
+        let absent = (value == Some(None)).then_some(Target::MaybeAbsent);
+        let targets = [Target::Selected, Target::Unknown]
+            .into_iter()
+            .chain(absent)
+            .chain(value.map(Target::Value));
+        let target_count: u64 = targets.filter_map(|it| self.targets.get(&it)).sum();
+        let increase = count.saturating_sub(self.counts.get(group).copied().unwrap_or(0));
+        increase.min(self.count.max(target_count))
+    }
 }
 
 impl AddedMatches {
     /// The most of the `count` matches of `group` that it would lack without the losses.
     pub fn compute_max_count(&self, group: &Group, count: u64) -> u64 {
-        let compute_moved_count = |(moved_count, counts): &(u64, BTreeMap<Group, u64>)| {
-            (count.saturating_sub(counts.get(group).copied().unwrap_or(0))).min(*moved_count)
-        };
-        self.moves.iter().map(compute_moved_count).sum::<u64>() + self.split_count
+        let moved_counts = self
+            .moves
+            .iter()
+            .map(|it| it.compute_max_count(group, count));
+        moved_counts.sum::<u64>() + self.split_count
     }
 }
 
@@ -74,13 +102,18 @@ impl Baselines {
             let shares = nodes.iter().filter_map(|node| baseline.shares.get(*node));
             let movable_count: u64 = shares.clone().map(|share| share.movable_count).sum();
             added.split_count += shares.map(|share| share.paired_count).sum::<u64>();
-            if movable_count > 0 {
+            let targets = baseline.sum_targets(nodes, observation);
+            if movable_count > 0 || !targets.is_empty() {
                 let decreases = (baseline.counts.iter())
                     .map(|(group, [_, max])| max.saturating_sub(observation.get_max_count(group)));
                 let moved_count = movable_count.min(decreases.sum::<u64>() + baseline.other_count);
                 let counts =
                     (baseline.counts.iter()).map(|(group, [min, _])| (group.clone(), *min));
-                added.moves.push((moved_count, counts.collect()));
+                added.moves.push(Moves {
+                    count: moved_count,
+                    targets,
+                    counts: counts.collect(),
+                });
             }
         }
         added.split_count = added.split_count.min(observation.max_split_count);
@@ -118,17 +151,46 @@ impl Baseline {
             until: observation.until,
             counts,
             other_count,
+            total: observation.ungrouped_total,
             shares,
             evidence: Evidence::default(),
         }
     }
 
+    /// How many matches of `observation` the loss of `nodes` may have moved to each target.
+    fn sum_targets(&self, nodes: &[&String], observation: &Observation) -> BTreeMap<Target, u64> {
+        let shares = || nodes.iter().filter_map(|it| self.shares.get_key_value(*it));
+        let hidden_count: u64 = shares().map(|(_, share)| share.hidden_count).sum();
+        let old_total = self.total.saturating_sub(hidden_count);
+        let total = observation.ungrouped_total.max(old_total);
+        let mut targets = BTreeMap::new();
+        for (node, share) in shares() {
+            let mut losses = observation.losses.get(node).into_iter().flatten();
+            // A failed node goes on logging, so its part grows with the total.
+            let may_grow = losses.any(|loss| !matches!(loss, Loss::Deletion(..)));
+            for (target, count) in &share.targets {
+                let is_shown = matches!(target, Target::Value(_) | Target::Selected);
+                *targets.entry(target.clone()).or_default() +=
+                    match may_grow && is_shown && old_total > 0 {
+                        true => count.saturating_mul(total).div_ceil(old_total),
+                        false => *count,
+                    };
+            }
+        }
+        targets
+    }
+
     fn include_earlier(&mut self, earlier: &Baseline) {
         self.start_time = self.start_time.min(earlier.start_time);
+        self.total = self.total.max(earlier.total);
         for (node, other) in &earlier.shares {
             let share = self.shares.entry(node.clone()).or_default();
             share.movable_count = share.movable_count.max(other.movable_count);
             share.paired_count = share.paired_count.max(other.paired_count);
+            for (target, other_count) in &other.targets {
+                let count = share.get_target_count(target);
+                *count = (*count).max(*other_count);
+            }
         }
         let sides = [&*self, earlier].map(|it| BTreeMap::from_iter(it.counts.iter().cloned()));
         let groups = BTreeSet::from_iter(sides.iter().flat_map(BTreeMap::keys));

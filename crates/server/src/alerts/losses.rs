@@ -3,6 +3,7 @@
 use insitu_model::coverage::{Coverage, GapReason, NodeCoverage, NodeStatus};
 use insitu_query::Micros;
 use insitu_query::time::Window;
+use insitu_trust::SHUTDOWN_DURATION;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -43,9 +44,19 @@ pub(super) fn list_losses(coverage: &Coverage) -> Losses {
         });
         let contents = node.deleted.iter().filter(|content| content.may_match);
         // The gap of a terminated node also has the time that its shutdown may take, in which it gets no new requests.
-        let end = (node.last_seen).filter(|_| node.status == NodeStatus::Terminated);
+        // A complete node has `last_seen` only from a terminated one of the same name.
+        let termination = node.last_seen.filter(|_| !node.status.is_failed());
         let deletions = contents.map(|content| {
-            let until = content.window.until.min(end.unwrap_or(Micros::MAX));
+            let is_of_terminated_node = |time: &Micros| {
+                content.path.is_none()
+                    && content.window.since < *time
+                    && content.window.until <= time.saturating_add(SHUTDOWN_DURATION)
+            };
+            let until = content.window.until.min(
+                termination
+                    .filter(is_of_terminated_node)
+                    .unwrap_or(Micros::MAX),
+            );
             Loss::Deletion(
                 Window {
                     until,

@@ -41,10 +41,7 @@ pub(super) fn build_alerts(
                 "since".to_owned(),
                 format_utc(alert.window.since.max(0)).to_string(),
             ),
-            (
-                "until".to_owned(),
-                format_utc(alert.window.until).to_string(),
-            ),
+            ("until".to_owned(), format_utc(alert.link_end).to_string()),
             ("link".to_owned(), link.clone()),
         ]);
         annotations
@@ -106,7 +103,7 @@ fn build_link(
         }
     }
     link.append_pair("since", &format_utc(alert.window.since.max(0)).to_string());
-    link.append_pair("until", &format_utc(alert.window.until).to_string());
+    link.append_pair("until", &format_utc(alert.link_end).to_string());
     format!("{base_url}/?{}", link.finish())
 }
 

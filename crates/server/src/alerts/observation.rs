@@ -1,18 +1,22 @@
 //! The requests of one evaluation: the bounds of the counts and, while the alert fires, the nodes that decide its matches.
 
 use super::losses::{Evidence, Loss, Losses, is_known, list_losses};
+use super::recounts::{
+    count_by_coordinator_clock, count_settled_matches, find_newest_line, has_early_negation,
+};
 use super::sample::{MatchSample, NodeShares, has_step};
+use super::targets::Grouping;
 use insitu_client::saved_queries::{Condition, SavedQuery};
 use insitu_client::{Client, add_default_links};
-use insitu_model::aggregate::{AggregateSpec, GroupBy, Row};
+use insitu_model::aggregate::{AggregateSpec, GroupBy, GroupFilter, Row};
 use insitu_model::coverage::caveats::Caveat;
 use insitu_model::coverage::{Coverage, GapReason, NodeStatus};
 use insitu_model::record::{Record, Status, Summary};
 use insitu_model::request::{Operation, Options, Request};
 use insitu_protocol::statement::Statement;
 use insitu_query::Micros;
-use insitu_query::time::{Window, format_utc, to_timestamp};
-use insitu_trust::strip_reused_name;
+use insitu_query::time::{SECOND, Window, format_utc, get_current_time, to_timestamp};
+use insitu_trust::{SHUTDOWN_DURATION, strip_reused_name};
 use jiff::ZonedDateTime;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,12 +28,23 @@ const MAX_PART_COUNT: u64 = 3;
 /// The values of the fields of `by`.
 pub(crate) type Group = Vec<Option<String>>;
 /// A group without matches may be absent.
-type Counts = BTreeMap<Group, u64>;
+pub(crate) type Counts = BTreeMap<Group, u64>;
+
+/// What the requests of an evaluation take from the earlier ones.
+#[derive(Clone, Copy)]
+pub(super) struct History {
+    /// See [`Observation::early_negation_time`].
+    pub early_negation_time: Option<Micros>,
+    /// Logs are deleted so often that the window always has some of their time.
+    pub has_constant_deletions: bool,
+}
 
 #[derive(Clone, Default)]
 pub(crate) struct Observation {
     pub since: Micros,
     pub until: Micros,
+    /// The time of the newest match, if it is dated after `until` and the alert may fire.
+    pub newest_match_time: Option<Micros>,
     /// How long before its time a match is taken to have begun.
     pub reach: Micros,
     pub group_names: Vec<String>,
@@ -57,6 +72,10 @@ pub(crate) struct Observation {
     pub has_movable_groups: bool,
     /// `None` if the timelines could not be read.
     pub node_shares: Option<NodeShares>,
+    /// The matches of which `node_shares` are parts. It includes those that the rule's `group` leaves out.
+    pub ungrouped_total: u64,
+    /// From [`count_settled_matches`], for a `<` condition on the groups of a pattern.
+    pub settled_counts: Option<Counts>,
     /// How many of `min_counts` are parts of other matches, if a lost node had pairs.
     pub max_split_count: u64,
     /// From [`list_present_nodes`].
@@ -65,14 +84,15 @@ pub(crate) struct Observation {
     pub matching_nodes: Option<BTreeMap<Group, BTreeSet<String>>>,
 }
 
-/// `early_negation_time` is that of the last observation. The error says why the query has no result.
+/// The error says why the query has no result.
 pub(super) async fn observe_query(
     client: &Client,
     query: &SavedQuery,
     condition: Condition,
-    early_negation_time: Option<Micros>,
+    history: History,
 ) -> Result<Observation, String> {
-    let (request, statement) = build_request(client, query)?;
+    let now = get_current_time();
+    let (request, statement) = build_request(client, query, now)?;
     let (counts, summary) = count_matches(client, &request).await?;
     let total = summary.count.total;
     let group_names = request.operation.get_group_names();
@@ -80,12 +100,14 @@ pub(super) async fn observe_query(
         let durations = pattern.root.list_duration_bounds().into_iter();
         durations.fold(request.options.lookback, Micros::max)
     });
+    let grouping = build_grouping(query, &request);
     let mut observation = Observation {
         since: request.window.since,
-        until: (summary.coverage.get_end()).unwrap_or_else(insitu_query::time::get_current_time),
+        until: (summary.coverage.get_end()).unwrap_or_else(get_current_time),
         reach,
-        early_negation_time,
-        has_movable_groups: query.is_pattern && !group_names.is_empty(),
+        early_negation_time: history.early_negation_time,
+        has_movable_groups: grouping.by.is_some() || !grouping.filters.is_empty(),
+        ungrouped_total: total,
         present_nodes: list_present_nodes(&summary.coverage),
         group_names,
         min_counts: counts.clone(),
@@ -101,11 +123,15 @@ pub(super) async fn observe_query(
     let is_high = |count: u64| condition.is_met(count) != condition.is_met(0);
     let may_fire = matches!(condition, Condition::Above(_))
         && (observation.max_counts.values()).any(|count| is_high(*count));
+    let remembers_groups = matches!(condition, Condition::Below(_)) && grouping.by.is_some();
     let mut sample = Some(MatchSample::default());
-    if query.is_pattern && is_high(total.saturating_mul(MAX_PART_COUNT)) {
-        sample = sample_matches(client, &request, &statement, &observation).await;
+    if query.is_pattern && (remembers_groups || is_high(total.saturating_mul(MAX_PART_COUNT))) {
+        sample = sample_matches(client, &request, &statement, &grouping, &observation).await;
         observation.node_shares = (sample.as_ref())
             .map(|sample| sample.estimate_shares(total, observation.has_movable_groups));
+    }
+    if !grouping.filters.is_empty() {
+        (observation.add_unselected_matches(client, &request, &statement, &grouping)).await;
     }
     if summary.get_count_bounds().min < total {
         let has_unlisted_loss = (sample.as_ref())
@@ -116,32 +142,47 @@ pub(super) async fn observe_query(
                 .await?;
             (observation.restore_later_matches(client, &request)).await?;
         }
+        let unsettled_count = sample
+            .as_ref()
+            .map_or(0, |it| it.estimate_unsettled_matches(total));
+        (observation.remove_unsettled_matches(client, &request, &summary, unsettled_count)).await?;
         if observation.min_counts != observation.max_counts {
             observation.total = observation.min_counts.values().sum();
         }
+    }
+    if remembers_groups {
+        let includes_deleted_time = history.has_constant_deletions;
+        let counts = count_settled_matches(
+            client,
+            &request,
+            &mut observation,
+            now,
+            includes_deleted_time,
+        );
+        observation.settled_counts = Some(counts.await?);
+    }
+    if let Some((lead, counts)) =
+        count_by_coordinator_clock(client, query, &request, &summary, now).await?
+    {
+        observation.add_other_counts(counts, lead);
+    }
+    if request.window.until == Micros::MAX
+        && (observation.max_counts.values()).any(|it| condition.is_met(*it))
+    {
+        let newest_time = match query.is_pattern {
+            true => sample.as_ref().and_then(|sample| sample.newest_match_time),
+            false if total > 0 => find_newest_line(client, &request, observation.until).await,
+            false => None,
+        };
+        // An earlier match may have been written after the count.
+        let end = observation.until.saturating_add(get_current_time() - now);
+        observation.newest_match_time = newest_time.filter(|time| *time > end);
     }
     if let Some(sample) = sample.filter(|_| may_fire) {
         observation.matching_nodes =
             find_matching_nodes(client, &request, &statement, &observation, sample).await;
     }
     Ok(observation)
-}
-
-/// Whether `request` has more matches with a margin that ends at `observation.reach`. Once the node with the negated
-/// events is terminated, nothing shows that, so every evaluation tests it.
-async fn has_early_negation(client: &Client, request: &Request, observation: &Observation) -> bool {
-    let mut short_request = request.clone();
-    short_request.options.margin = observation.reach.saturating_add(request.options.settle);
-    if short_request.options.margin >= request.options.margin {
-        return false;
-    }
-    let count_total = async |request: &Request| {
-        let summary = run_request(client, request, drop).await.ok()?;
-        Some(summary.count.total)
-    };
-    let short_total = count_total(&short_request).await;
-    // A late line or a failure between the requests would raise a further count of `request` too.
-    short_total > Some(observation.total) && short_total > count_total(request).await
 }
 
 /// The values of the field `node` of the machines that have not been removed. `None` if the list may lack some.
@@ -163,20 +204,45 @@ fn has_negation(statement: &Statement) -> bool {
     (statement.get_pattern()).is_some_and(|pattern| pattern.root.has_negation())
 }
 
-/// The window of a pattern with an absence or with `duration<D` ends `--settle` ago, since a younger request may
-/// still be running.
-fn build_request(client: &Client, query: &SavedQuery) -> Result<(Request, Statement), String> {
-    let build_at = |now: &ZonedDateTime| {
+fn has_short_span(statement: &Statement) -> bool {
+    has_step(statement, |step| {
+        (step.span_duration).is_some_and(|range| range.max < Micros::MAX)
+    })
+}
+
+fn build_grouping(query: &SavedQuery, request: &Request) -> Grouping {
+    let parse_filter = |text: &String| GroupFilter::parse(text).ok();
+    let names = request.operation.get_group_names();
+    Grouping {
+        by: (names.first().filter(|_| query.is_pattern)).and_then(parse_filter),
+        filters: Vec::from_iter(
+            request
+                .options
+                .group_filters
+                .iter()
+                .filter_map(parse_filter),
+        ),
+    }
+}
+
+/// The window of a pattern with an absence or with an upper bound on a duration ends `--settle` before `now`, since a
+/// younger request may still be running.
+pub(super) fn build_request(
+    client: &Client,
+    query: &SavedQuery,
+    now: Micros,
+) -> Result<(Request, Statement), String> {
+    let time_zone = ZonedDateTime::now().time_zone().clone();
+    let build_at = |time: Micros| {
         query
-            .build_count_query(now)
+            .build_count_query(&to_timestamp(time).to_zoned_datetime(time_zone.clone()))
             .map_err(|error| error.to_string())
     };
-    let now = ZonedDateTime::now();
-    let mut request = build_at(&now)?.request;
+    let mut request = build_at(now)?.request;
     let statement = Statement::parse(&request).map_err(|error| error.to_string())?;
-    if has_negation(&statement) {
-        let end = (now.timestamp().as_microsecond()).saturating_sub(request.options.settle);
-        request = build_at(&to_timestamp(end).to_zoned_datetime(now.time_zone().clone()))?.request;
+    if has_negation(&statement) || has_short_span(&statement) {
+        let end = now.saturating_sub(request.options.settle);
+        request = build_at(end)?.request;
         request.window.until = request.window.until.min(end);
     }
     request.options.is_scheduled = true;
@@ -184,8 +250,22 @@ fn build_request(client: &Client, query: &SavedQuery) -> Result<(Request, Statem
     Ok((request, statement))
 }
 
+/// A request for lines, on the nodes and with the fields of `request`.
+pub(super) fn derive_request(request: &Request, operation: Operation, window: Window) -> Request {
+    Request {
+        operation,
+        window,
+        options: Options {
+            limit: Options::default().limit,
+            only_certain: false,
+            group_filters: Vec::new(),
+            ..request.options.clone()
+        },
+    }
+}
+
 /// Passes each record but the summary to `add_record`.
-async fn run_request(
+pub(super) async fn run_request(
     client: &Client,
     request: &Request,
     mut add_record: impl FnMut(Record),
@@ -204,7 +284,10 @@ async fn run_request(
     }
 }
 
-async fn count_matches(client: &Client, request: &Request) -> Result<(Counts, Summary), String> {
+pub(super) async fn count_matches(
+    client: &Client,
+    request: &Request,
+) -> Result<(Counts, Summary), String> {
     let mut counts = Counts::new();
     let add_row = |record| {
         if let Record::Row(Row { group, count, .. }) = record {
@@ -282,38 +365,108 @@ impl Observation {
         sample: Option<&MatchSample>,
     ) -> Result<(), String> {
         let total = summary.count.total;
-        let is_refutable =
-            has_negation(statement) || has_step(statement, |step| step.span_duration.is_some());
-        let [duplicate_count, max_duplicate_count] =
-            sample.map_or([u64::MAX; 2], |it| it.compute_max_duplicate_counts(total));
+        let is_refutable = has_negation(statement) || has_short_span(statement);
+        let tests_spans = statement.outlines.tests_spans;
+        let [duplicate_count, max_duplicate_count] = sample.map_or([u64::MAX; 2], |it| {
+            it.compute_max_duplicate_counts(total, tests_spans)
+        });
         self.max_split_count = max_duplicate_count - duplicate_count;
         let doubtful_count = match sample {
             _ if is_refutable => u64::MAX,
             Some(sample) => sample.estimate_doubtful_calls(total),
-            None if statement.outlines.tests_spans => u64::MAX,
+            None if tests_spans => u64::MAX,
             None => 0,
         };
         if doubtful_count == 0 && duplicate_count == 0 {
             return Ok(());
         }
-        let mut certain_counts = Counts::from([(Group::new(), summary.get_count_bounds().min)]);
-        if !self.group_names.is_empty() {
-            let mut certain_request = request.clone();
-            certain_request.options.only_certain = true;
-            let (counts, summary) = count_matches(client, &certain_request).await?;
-            certain_counts = counts;
-            self.add_caveats(&summary);
-        }
+        let certain_counts = self.count_certain_matches(client, request, summary).await?;
         for (group, count) in &mut self.min_counts {
             let certain_count = certain_counts.get(group).copied().unwrap_or(0);
             // Each unpaired match is a request of its own, but may be one of the certain matches.
-            let request_count = count.saturating_sub(match statement.outlines.tests_spans {
-                true => duplicate_count,
+            let request_count = count.saturating_sub(match tests_spans {
+                // A loss leaves no call certain. Each duplicate has another part.
+                true => duplicate_count.min(*count / 2),
                 false => duplicate_count.min(certain_count),
             });
             *count = certain_count.max(request_count.saturating_sub(doubtful_count));
         }
         Ok(())
+    }
+
+    /// `summary` is that of `request`.
+    async fn count_certain_matches(
+        &mut self,
+        client: &Client,
+        request: &Request,
+        summary: &Summary,
+    ) -> Result<Counts, String> {
+        if self.group_names.is_empty() {
+            return Ok(Counts::from([(
+                Group::new(),
+                summary.get_count_bounds().min,
+            )]));
+        }
+        let mut certain_request = request.clone();
+        certain_request.options.only_certain = true;
+        let (counts, summary) = count_matches(client, &certain_request).await?;
+        self.add_caveats(&summary);
+        Ok(counts)
+    }
+
+    /// Lowers `min_counts` by the `unsettled_count` running requests that a wrong clock has put into the window.
+    async fn remove_unsettled_matches(
+        &mut self,
+        client: &Client,
+        request: &Request,
+        summary: &Summary,
+        unsettled_count: u64,
+    ) -> Result<(), String> {
+        if unsettled_count == 0 {
+            return Ok(());
+        }
+        let certain_counts = self.count_certain_matches(client, request, summary).await?;
+        for (group, count) in &mut self.min_counts {
+            let certain_count = certain_counts.get(group).copied().unwrap_or(0);
+            *count = (count.saturating_sub(unsettled_count)).max(certain_count.min(*count));
+        }
+        (self.causes).push("some matches are newer than settle, since a clock is wrong".to_owned());
+        Ok(())
+    }
+
+    /// Raises `max_counts` to the `counts` by a clock that is `lead` behind the server's.
+    fn add_other_counts(&mut self, counts: Counts, lead: Micros) {
+        for (group, count) in counts {
+            let max_count = self.max_counts.entry(group).or_default();
+            *max_count = count.max(*max_count);
+        }
+        let seconds = lead / SECOND;
+        (self.causes).push(format!(
+            "the server's clock is {seconds} s ahead of the coordinator's"
+        ));
+    }
+
+    /// Takes the targets of `node_shares` from all matches of the pattern, since a loss can move those that the
+    /// filters of `grouping` leave out into the count.
+    async fn add_unselected_matches(
+        &mut self,
+        client: &Client,
+        request: &Request,
+        statement: &Statement,
+        grouping: &Grouping,
+    ) {
+        let mut request = request.clone();
+        request.options.group_filters.clear();
+        let sample = sample_matches(client, &request, statement, grouping, self).await;
+        let (Some(sample), Some(shares)) = (sample, &mut self.node_shares) else {
+            self.node_shares = None;
+            return;
+        };
+        self.ungrouped_total = sample.total;
+        for (node, share) in sample.estimate_shares(sample.total, true) {
+            let own = shares.entry(node).or_default();
+            (own.targets, own.hidden_count) = (share.targets, share.hidden_count);
+        }
     }
 
     /// If all losses are deletions, raises `min_counts` to the matches that began after the last of them.
@@ -360,7 +513,7 @@ impl Observation {
         (self.deletion_end).filter(|_| has_only_deletions && self.truncation.is_none())
     }
 
-    fn add_caveats(&mut self, summary: &Summary) {
+    pub(super) fn add_caveats(&mut self, summary: &Summary) {
         self.is_inexact |= !summary.count.exact;
         self.searched_node_count = summary.coverage.count_searched_nodes();
         for caveat in summary.list_caveats() {
@@ -398,10 +551,17 @@ impl Observation {
                 Loss::Deletion(window, _) => Some(*window),
                 Loss::Node | Loss::Gap(..) => None,
             });
-        let ends = (deletions.chain(summary.coverage.expired_window)).map(|window| window.until);
+        // Like the gap of a terminated node, that window has the time of a shutdown.
+        let expired_end =
+            (summary.coverage.expired_window).map(|it| it.until.saturating_sub(SHUTDOWN_DURATION));
+        let ends = deletions.map(|window| window.until).chain(expired_end);
         self.deletion_end = self.deletion_end.max(ends.max());
-        let start = self.since.saturating_sub(self.reach);
-        self.may_lack_matches |= self.is_inexact || self.deletion_end > Some(start);
+        self.may_lack_matches |= self.is_inexact || self.has_deleted_time();
+    }
+
+    /// Whether a match of the window may have had an event in a deleted log.
+    pub fn has_deleted_time(&self) -> bool {
+        self.deletion_end > Some(self.since.saturating_sub(self.reach))
     }
 
     /// The nodes that have lost logs between the count and `summary`. They may have had any of the matches.
@@ -422,6 +582,7 @@ async fn sample_matches(
     client: &Client,
     request: &Request,
     statement: &Statement,
+    grouping: &Grouping,
     observation: &Observation,
 ) -> Option<MatchSample> {
     let mut request = request.clone();
@@ -432,11 +593,16 @@ async fn sample_matches(
     let mut sample = MatchSample::default();
     let add_trace = |record: Record| {
         if let Some(trace) = record.as_trace() {
-            sample.add_trace(trace, statement, observation.has_movable_groups);
+            sample.add_trace(
+                trace,
+                statement,
+                observation.has_movable_groups.then_some(grouping),
+            );
         }
     };
     let summary = run_request(client, &request, add_trace).await.ok()?;
     let has_traces = summary.returned > 0 || summary.status != Status::Truncated;
+    sample.total = summary.count.total;
     sample.lost_nodes = observation.list_later_losses(&summary);
     sample.nodes.extend(sample.lost_nodes.clone());
     has_traces.then_some(sample)
@@ -471,16 +637,7 @@ async fn find_matching_nodes(
         by: GroupBy::Fields(names),
         ..AggregateSpec::default()
     };
-    let request = Request {
-        operation: Operation::Stats { filter, aggregate },
-        window,
-        options: Options {
-            limit: Options::default().limit,
-            only_certain: false,
-            group_filters: Vec::new(),
-            ..request.options.clone()
-        },
-    };
+    let request = derive_request(request, Operation::Stats { filter, aggregate }, window);
     let (counts, summary) = count_matches(client, &request).await.ok()?;
     if summary.status == Status::Truncated {
         return None;

@@ -1,6 +1,7 @@
 //! What the timelines of a pattern's newest matches show about all its matches.
 
-use insitu_join::{DELETED_LOG_REASON, UNCOVERED_CALL_REASON};
+use super::targets::{Grouping, Target};
+use insitu_join::{DELETED_LOG_REASON, UNCOVERED_CALL_REASON, UNPAIRED_REASON, UNSETTLED_REASON};
 use insitu_model::record::{Certainty, Line, LineIds, Trace};
 use insitu_protocol::statement::Statement;
 use insitu_protocol::timelines::is_unpaired;
@@ -11,12 +12,29 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The matches that the loss of one node can turn into others.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct NodeShare {
     /// It may have the value of their group, and another node has an event of a step.
     pub movable_count: u64,
     /// It has a pair of IDs that joins their parts.
     pub paired_count: u64,
+    /// It has all events of their steps, so they vanish.
+    #[serde(default)]
+    pub hidden_count: u64,
+    /// How many may then count in which further group.
+    #[serde(default)]
+    pub targets: Vec<(Target, u64)>,
+}
+
+impl NodeShare {
+    pub fn get_target_count(&mut self, target: &Target) -> &mut u64 {
+        let index = self.targets.iter().position(|(other, _)| other == target);
+        let index = index.unwrap_or_else(|| {
+            self.targets.push((target.clone(), 0));
+            self.targets.len() - 1
+        });
+        &mut self.targets[index].1
+    }
 }
 
 /// By node.
@@ -30,8 +48,13 @@ pub(super) struct MatchSample {
     pub lost_nodes: Vec<String>,
     /// The match times of the absences that a deleted log may have refuted.
     pub deleted_absence_times: Vec<Micros>,
+    /// The number of all matches.
+    pub total: u64,
+    pub newest_match_time: Option<Micros>,
     shares: NodeShares,
-    /// The `possible` matches that a lost span between the caller and the callee may have created.
+    /// The `possible` matches whose requests may still be running.
+    unsettled_count: u64,
+    /// The `possible` matches that a lost span between the caller and the callee, or in a span, may have created.
     doubtful_call_count: u64,
     /// The services of each `possible` match that may be a part of a trace whose pair of IDs is lost.
     unpaired_services: Vec<BTreeSet<String>>,
@@ -60,23 +83,40 @@ impl MatchSample {
         self.scale_count(self.doubtful_call_count, total)
     }
 
+    pub fn estimate_unsettled_matches(&self, total: u64) -> u64 {
+        self.scale_count(self.unsettled_count, total)
+    }
+
     pub fn estimate_shares(&self, total: u64, has_groups: bool) -> NodeShares {
         let mut shares = self.shares.clone();
         for share in shares.values_mut() {
             share.movable_count = self.scale_count(share.movable_count, total);
             share.paired_count = self.scale_count(share.paired_count, total);
+            share.hidden_count = self.scale_count(share.hidden_count, total);
+            for (_, count) in &mut share.targets {
+                *count = self.scale_count(*count, total);
+            }
         }
         let whole = NodeShare {
             movable_count: total * u64::from(has_groups),
             paired_count: total,
+            hidden_count: 0,
+            targets: Vec::from_iter(has_groups.then_some((Target::Unknown, total))),
         };
-        shares.extend(self.lost_nodes.iter().map(|node| (node.clone(), whole)));
+        shares.extend(
+            self.lost_nodes
+                .iter()
+                .map(|node| (node.clone(), whole.clone())),
+        );
         shares
     }
 
     /// How many of the `total` matches may be a second part of one that has no pair, and how many of any other. A service
     /// that logs the pair of a trace's request itself would have done so for a further request of that trace.
-    pub fn compute_max_duplicate_counts(&self, total: u64) -> [u64; 2] {
+    ///
+    /// All matches beyond the sample may be duplicates, since the caller bounds those by the certain matches. With
+    /// `tests_spans` none is certain, so the sample stands for all.
+    pub fn compute_max_duplicate_counts(&self, total: u64, tests_spans: bool) -> [u64; 2] {
         let may_have_duplicate = |pairing: &&BTreeSet<String>| {
             (self.unpaired_services.iter()).any(|unpaired| unpaired.is_disjoint(pairing))
         };
@@ -84,16 +124,22 @@ impl MatchSample {
         let pairless_count = candidates.clone().filter(|it| it.is_empty()).count();
         let (unpaired_count, paired_count) =
             (self.unpaired_services.len(), self.pairing_services.len());
-        [pairless_count, candidates.count()].map(|candidate_count| {
+        let [mut count, max_count] = [pairless_count, candidates.count()].map(|candidate_count| {
             if unpaired_count == 0 || paired_count > 0 && candidate_count == 0 {
                 return 0;
             }
             unpaired_count.min(candidate_count) as u64 + total.saturating_sub(self.count_traces())
-        })
+        });
+        if tests_spans {
+            count = count.min(self.scale_count(unpaired_count.min(pairless_count) as u64, total));
+        }
+        [count, max_count]
     }
 
-    /// `has_groups`: the rule has `by`.
-    pub fn add_trace(&mut self, trace: &Trace, statement: &Statement, has_groups: bool) {
+    /// `grouping` is set if the rule has `by` or `group`.
+    pub fn add_trace(&mut self, trace: &Trace, statement: &Statement, grouping: Option<&Grouping>) {
+        let has_groups = grouping.is_some();
+        self.newest_match_time = self.newest_match_time.max(Some(trace.match_time));
         self.add_pairs(trace);
         self.add_reason(trace, statement);
         let list_nodes = |test: &dyn Fn(&Line) -> bool| {
@@ -118,6 +164,12 @@ impl MatchSample {
                 let share = self.shares.entry(node.to_string()).or_default();
                 share.movable_count += u64::from(is_movable);
                 share.paired_count += u64::from(has_pair);
+                share.hidden_count += u64::from(has_groups && !is_movable);
+                if let Some(grouping) = grouping.filter(|_| is_movable) {
+                    for target in grouping.list_targets(trace, node, has_pair) {
+                        *share.get_target_count(&target) += 1;
+                    }
+                }
             }
         }
     }
@@ -139,7 +191,12 @@ impl MatchSample {
     }
 
     fn add_reason(&mut self, trace: &Trace, statement: &Statement) {
+        let tests_duration = has_step(statement, |step| step.span_duration.is_some());
         match trace.reason.as_deref() {
+            Some(reason) if reason.starts_with(UNSETTLED_REASON) => self.unsettled_count += 1,
+            Some(reason) if tests_duration && reason != UNPAIRED_REASON => {
+                self.doubtful_call_count += 1
+            }
             None | Some(UNCOVERED_CALL_REASON) => {}
             Some(DELETED_LOG_REASON) => self.deleted_absence_times.push(trace.match_time),
             Some(_) => {

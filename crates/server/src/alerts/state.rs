@@ -2,7 +2,7 @@
 
 use super::baselines::{AddedMatches, Baselines};
 use super::losses::Evidence;
-use super::observation::{Group, Observation};
+use super::observation::{Group, History, Observation};
 use insitu_client::saved_queries::{AlertRule, Condition, Parameter};
 use insitu_query::Micros;
 use insitu_query::time::{DAY, Window};
@@ -37,6 +37,10 @@ pub(crate) struct AlertState {
     pub(super) baselines: Baselines,
     /// See [`Observation::early_negation_time`].
     pub(super) early_negation_time: Option<Micros>,
+    /// Since when each window has had the time of a deleted log.
+    pub(super) deletions_start: Option<Micros>,
+    /// That is longer than one deletion stays in the window.
+    pub(super) has_constant_deletions: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -53,6 +57,8 @@ pub(crate) struct FiringAlert {
     pub confirmed: Micros,
     pub count: u64,
     pub window: Window,
+    /// It includes the matches that are dated after `window`.
+    pub link_end: Micros,
     pub(super) evidence: Arc<Evidence>,
 }
 
@@ -78,6 +84,13 @@ enum Decision {
 type SharedEvidence = BTreeMap<(Group, Vec<String>), Arc<Evidence>>;
 
 impl AlertState {
+    pub(super) fn get_history(&self) -> History {
+        History {
+            early_negation_time: self.early_negation_time,
+            has_constant_deletions: self.has_constant_deletions,
+        }
+    }
+
     /// Adapts the state to the query's `parameters`. An edit during an outage ends no alert whose groups stay the same.
     pub fn set_parameters(&mut self, parameters: &[Parameter]) {
         let has_changed = |is_compared: fn(&str) -> bool| {
@@ -155,6 +168,15 @@ impl AlertState {
                 false
             }
         };
+        let length = observation.until.saturating_sub(observation.since);
+        self.deletions_start =
+            (observation.has_deleted_time()).then(|| self.deletions_start.unwrap_or(now));
+        let max_duration = length
+            .saturating_add(observation.reach.saturating_mul(2))
+            .min(rule.hold);
+        self.has_constant_deletions = self
+            .deletions_start
+            .is_some_and(|start| now - start > max_duration);
         let groups = (observation.max_counts.keys())
             .chain(self.firing.keys())
             .chain(self.known_groups.keys());
@@ -183,7 +205,6 @@ impl AlertState {
                 let start = previous_start.unwrap_or(now);
                 self.low_count_starts.insert(group.clone(), start);
                 // By then a single deletion has left the window, so this is retention, which has no end.
-                let length = observation.until.saturating_sub(observation.since);
                 if self.firing.contains_key(&group) || now - start >= rule.hold.max(length.min(DAY))
                 {
                     decision = Decision::Met;
@@ -230,9 +251,13 @@ impl AlertState {
         // A node that failed before the baselines may also have moved matches to a group that has none on all logs.
         let accepts_new_groups = !(observation.has_movable_groups && observation.is_inexact);
         let mut has_all_groups = true;
-        for (group, &count) in &observation.max_counts {
+        let settled_counts = observation.settled_counts.as_ref();
+        for (group, &count) in settled_counts.unwrap_or(&observation.max_counts) {
             let is_known = self.known_groups.contains_key(group);
-            let may_be_empty = count > 0 && added.compute_max_count(group, count) >= count;
+            let includes_deleted_time = settled_counts.is_some() && self.has_constant_deletions;
+            let max_count = count.max(observation.get_max_count(group));
+            let may_be_empty = includes_deleted_time && !is_known && group.contains(&None)
+                || count > 0 && added.compute_max_count(group, max_count) >= max_count;
             if may_be_empty || !(is_known || accepts_new_groups) {
                 continue;
             }
@@ -278,11 +303,14 @@ impl AlertState {
                 }
             }
             Condition::Below(_) => {
-                let is_known = self.known_groups.contains_key(group) || own_count > 0;
+                // A pattern's group may have only running requests, or only matches that have lost an event.
+                let is_known = self.known_groups.contains_key(group)
+                    || own_count > 0 && observation.settled_counts.is_none();
                 let is_inexact = observation.is_inexact || observation.searched_node_count == 0;
+                let may_be_new = !is_known && observation.may_lack_matches && own_count > 0;
                 if !condition.is_met(own_count) {
                     Decision::NotMet
-                } else if !condition.is_met(max_count) || is_truncated || is_inexact {
+                } else if !condition.is_met(max_count) || is_truncated || is_inexact || may_be_new {
                     Decision::Undecided
                 } else if !is_known {
                     Decision::NotMet
@@ -326,6 +354,8 @@ impl AlertState {
                 since: observation.since,
                 until: observation.until,
             },
+            link_end: (observation.newest_match_time)
+                .map_or(observation.until, |time| time.saturating_add(1)),
             evidence: evidence.clone(),
         };
         self.firing.insert(group, alert);
@@ -336,3 +366,5 @@ impl AlertState {
 mod fault_tests;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod timeline_tests;

@@ -35,6 +35,7 @@ struct SavedAlert {
     confirmed: Micros,
     count: u64,
     window: Window,
+    link_end: Option<Micros>,
     evidence_index: usize,
 }
 
@@ -67,6 +68,7 @@ impl StateFile {
                 confirmed: saved.confirmed,
                 count: saved.count,
                 window: saved.window,
+                link_end: saved.link_end.unwrap_or(saved.window.until),
                 evidence: (evidence.get(saved.evidence_index).cloned()).unwrap_or_default(),
             };
             (saved.group, alert)
@@ -120,6 +122,7 @@ pub(super) fn encode_state(state: &AlertState) -> Option<Vec<u8>> {
         confirmed: alert.confirmed,
         count: alert.count,
         window: alert.window,
+        link_end: Some(alert.link_end),
         evidence_index: *indexes
             .entry(Arc::as_ptr(&alert.evidence))
             .or_insert_with(|| {

@@ -183,7 +183,8 @@ impl Manifest {
             if let Some(node) = indexes
                 .get(&record.node.name)
                 .map(|index| &mut nodes[*index])
-                && node.status == NodeStatus::Terminated
+                && matches!(node.status, NodeStatus::Terminated | NodeStatus::Complete)
+                && !node.deleted.is_empty()
             {
                 node.last_seen = node.last_seen.max(record.node.retired);
             }

@@ -196,7 +196,7 @@ fn matches_that_lose_their_first_error_start_no_other_alert() {
                 node.to_owned(),
                 NodeShare {
                     movable_count,
-                    paired_count: 0,
+                    ..NodeShare::default()
                 },
             )
         });
@@ -305,8 +305,8 @@ fn a_low_count_needs_a_searched_node_and_ends_with_its_machine() {
 fn unpaired_requests_count_unless_the_lost_node_had_pairs() {
     for (node, expected_groups) in [("a", ""), ("c", "x")] {
         let share = NodeShare {
-            movable_count: 0,
             paired_count: 10,
+            ..NodeShare::default()
         };
         let healthy = observe(&[("x", 10, "b")], &[]).map(|observation| Observation {
             node_shares: Some([("a".to_owned(), share)].into()),
@@ -345,6 +345,27 @@ fn a_total_outage_keeps_the_alerts_of_a_limited_credential() {
             (0, observe_limited(&[("x", 9, "a")], &[]), "x", false),
             (1, outage, "x", true),
             (2, observe_limited(&[], &["a"]), "x", true),
+        ],
+    );
+}
+
+#[test]
+fn a_group_of_a_pattern_needs_a_settled_match() {
+    let observe_settled = |counts, settled| {
+        let settled_counts = observe(settled, &[]).unwrap().max_counts;
+        observe(counts, &[]).map(|observation| Observation {
+            settled_counts: Some(settled_counts),
+            ..observation
+        })
+    };
+    let (old, both) = ([("x", 9, "a")], [("x", 9, "a"), ("y", 1, "a")]);
+    check_steps(
+        "count < 5",
+        vec![
+            (0, observe_settled(&both[..], &old[..]), "", false),
+            (1, observe_settled(&old, &old), "", false),
+            (2, observe_settled(&both, &both), "y", false),
+            (3, observe_settled(&old, &old), "y", false),
         ],
     );
 }
