@@ -657,12 +657,17 @@ impl Deployment {
         Ok(())
     }
 
-    pub(crate) fn read_shared_settings(&self) -> anyhow::Result<SharedSettings> {
-        self.refuse_unverified_copy()?;
+    /// Whether an `init` has ended since the directory was created or restored.
+    pub(crate) fn has_current_defaults(&self) -> std::io::Result<bool> {
         let defaults = std::fs::read_to_string(self.directory.join(DEFAULTS_FILE_NAME));
         let is_restored = self.is_restored()?;
+        Ok(defaults.is_ok_and(|text| !is_restored || !text.starts_with(OUTDATED_COMMENT)))
+    }
+
+    pub(crate) fn read_shared_settings(&self) -> anyhow::Result<SharedSettings> {
+        self.refuse_unverified_copy()?;
         ensure!(
-            defaults.is_ok_and(|text| !is_restored || !text.starts_with(OUTDATED_COMMENT)),
+            self.has_current_defaults()?,
             "{} is from a backup or an interrupted `init`, and may lack the current [defaults] and roles: run `insitu init` first",
             self.directory.display()
         );

@@ -73,6 +73,46 @@ pub async fn set_registry(
     Ok(())
 }
 
+/// After a restore, the inventory file may be as old as the backup. Fails if it would change a pool's source that has an
+/// access group, and warns of its other changes to the pools and the registrars.
+pub fn check_restored_registry(deployment: &Deployment) -> anyhow::Result<()> {
+    let published = &deployment.get_published_inventory().inventory;
+    let (Some(old), Some(new)) = (&published.registry, &deployment.inventory.registry) else {
+        return Ok(());
+    };
+    if deployment.has_current_defaults()? {
+        return Ok(());
+    }
+    for (name, pool) in (new.pools.iter()).filter(|(name, it)| old.pools.get(*name) != Some(it)) {
+        let sources = parse_sources(&pool.settings)?;
+        let mut lost_sources =
+            parse_sources(published.find_pool_settings(name).map_or("", |it| it))?;
+        lost_sources.retain(|source| source.get("group").is_some() && !sources.contains(source));
+        ensure!(
+            lost_sources.is_empty(),
+            "--dir is from a backup, and pool {name:?} in the inventory file lacks these sources of the fleet, whose logs \
+             could lose their access groups: {}; add them to the file. A later `insitu init` may change them",
+            toml::Value::Array(lost_sources)
+        );
+        eprintln!(
+            "warning: --dir is from a backup, and the inventory file adds or changes pool {name:?}; check that the file is current"
+        );
+    }
+    if old.registrars != new.registrars {
+        eprintln!(
+            "warning: --dir is from a backup, and the inventory file replaces the registrars {:?} with {:?}; check that the file is current",
+            old.registrars, new.registrars
+        );
+    }
+    Ok(())
+}
+
+/// The `[[source]]` tables of a [`Pool::settings`].
+fn parse_sources(settings: &str) -> anyhow::Result<Vec<toml::Value>> {
+    let sources = settings.parse::<toml::Table>()?.remove("source");
+    Ok(sources.map_or(Ok(Vec::new()), toml::Value::try_into)?)
+}
+
 /// Fails if the fleet is about to get its first registrars while an agent runs that cannot read a roster.
 pub async fn check_releases(deployment: &Deployment) -> anyhow::Result<()> {
     let published = &deployment.get_published_inventory().inventory;

@@ -95,6 +95,8 @@ pub enum RegistryRequest {
     Attest { claim: NodeClaim, token: String },
     /// Between registrars: `Done` if the receiver can decode [`Proposal::Level4Rules`]. Release 0.4.0 refuses it.
     CheckLevel4Rules,
+    /// From a node to a registrar: what does its clock read? Release 0.4.0 refuses it.
+    GetTime,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -154,6 +156,7 @@ pub enum RegistryResponse {
         is_active: bool,
     },
     Attested(Attestation),
+    Time(i64),
 }
 
 /// What a registrar has promised and accepted for roster `serial`.

@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `acceptor`, `proposer` | On a registrar: one instance of Paxos for each change of the roster |
 //! | `recovery` | On a starting registrar: learns from the others what its disk may have lost |
+//! | `clock` | On a registrar: the median of the registrars' clocks |
 //! | `confirmation` | On a coordinator: asks a majority whether its roster is current |
 //! | `updates` | Announces each change along the grid, and pulls those that a node lacks |
 //! | `member` | Joins, returns after a termination, and renews the certificate |
@@ -12,6 +13,7 @@
 //! | `state` | What those keep in memory |
 
 mod acceptor;
+mod clock;
 mod confirmation;
 mod kubernetes;
 mod member;

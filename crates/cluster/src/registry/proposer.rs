@@ -4,7 +4,8 @@
 
 use super::state::Submission;
 use super::{Context, PHASE_TIMEOUT};
-use futures::StreamExt;
+use futures::future::try_join;
+use futures::{FutureExt, StreamExt};
 use insitu_protocol::registry::{RegistryRequest, RegistryResponse};
 use insitu_protocol::runtime::{JobKind, run_until};
 use insitu_trust::{
@@ -114,9 +115,12 @@ impl Context {
             _ => None,
         };
         let request = RegistryRequest::Prepare { serial, ballot };
-        let promises = self
-            .gather_majority(&inventory, request, read_promise)
-            .await?;
+        let gather_promises = async {
+            let promises = self.gather_majority(&inventory, request, read_promise);
+            promises.await.ok_or(())
+        };
+        let measure_offset = self.measure_clock_offset().map(Ok);
+        let (promises, clock_offset) = try_join(gather_promises, measure_offset).await.ok()?;
         if serial != self.get_next_serial() {
             return None;
         }
@@ -128,7 +132,10 @@ impl Context {
                 self.decide_batch(base, batch).await?,
                 Vec::new(),
             ),
-            None => self.decide_own_batch(base, &inventory, pending).await?,
+            None => {
+                let batch = self.build_batch(pending, clock_offset);
+                self.decide_own_batch(base, &inventory, batch).await?
+            }
         };
         let mut resulting_serial = serial - 1;
         if !is_own || !decision.is_empty() {
@@ -160,14 +167,13 @@ impl Context {
         Some(())
     }
 
-    /// Also returns the result of each of `pending`, in reverse order.
+    /// Also returns the result of each proposal of `batch`, in reverse order.
     async fn decide_own_batch(
         &self,
         base: Option<Arc<Roster>>,
         inventory: &Inventory,
-        pending: &[Submission],
+        mut batch: Batch,
     ) -> Option<(Batch, Decision, Vec<Result<(), TrustError>>)> {
-        let mut batch = self.build_batch(pending);
         let mut allows_level_4 = false;
         if (batch.proposals.iter()).any(|it| matches!(it, Proposal::Operator(_))) {
             // A registrar of 0.4.0 may answer before an upgraded majority.
@@ -196,13 +202,13 @@ impl Context {
     }
 
     /// The proposals of `pending` are its last ones. The first roster starts with this node's charter.
-    fn build_batch(&self, pending: &[Submission]) -> Batch {
+    fn build_batch(&self, pending: &[Submission], clock_offset: i64) -> Batch {
         let store = self.get_store();
         let charter = store.get_roster().is_none().then(|| store.get_charter());
         let charter = charter.map(|charter| Proposal::Charter(charter.as_bytes().to_vec()));
         let proposals = pending.iter().map(|submission| submission.proposal.clone());
         Batch {
-            time: self.0.runtime.get_time(),
+            time: self.get_median_time(clock_offset),
             proposals: charter.into_iter().chain(proposals).collect(),
         }
     }

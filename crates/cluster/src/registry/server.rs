@@ -2,6 +2,7 @@
 
 use super::{Context, PHASE_TIMEOUT};
 use crate::resources::Resources;
+use futures::future::join;
 use insitu_protocol::Wire;
 use insitu_protocol::registry::{
     PodApplication, RegistryRequest, RegistryResponse, decode_registry_message,
@@ -89,8 +90,15 @@ impl Context {
                 },
             ) => {
                 let response = self.export_roster(is_confirmed).await;
-                match (self.get_store()).verify_request(&signed_request, self.0.runtime.get_time())
-                {
+                let verify = |clock_offset| {
+                    let now = self.get_median_time(clock_offset);
+                    self.get_store().verify_request(&signed_request, now)
+                };
+                let result = match verify(0) {
+                    Err(_) => verify(self.measure_clock_offset().await),
+                    result => result,
+                };
+                match result {
                     Ok(request) if request.user == *user => response,
                     Ok(_) => {
                         RegistryResponse::Refused("the request is signed by another user".into())
@@ -123,7 +131,7 @@ impl Context {
             }
             RegistryRequest::Submit(proposal) => self.answer_submission(proposal).await,
             RegistryRequest::Enrol(proposal) => self.enrol_applicant(proposal).await,
-            RegistryRequest::Renew => self.renew_member(node),
+            RegistryRequest::Renew => self.renew_member(node).await,
             RegistryRequest::GetLogRange if node == self.get_name() => {
                 *self.get_state().leave_start.lock() = Some(Instant::now());
                 RegistryResponse::LogRange(self.measure_log_range().await.unwrap_or_default())
@@ -141,6 +149,7 @@ impl Context {
             } => self.answer_ballot(node, serial, ballot, Some(batch)).await,
             RegistryRequest::Require { serial } => self.require_roster(node, serial).await,
             RegistryRequest::CheckLevel4Rules => RegistryResponse::Done,
+            RegistryRequest::GetTime => RegistryResponse::Time(self.0.runtime.get_time()),
             RegistryRequest::GetBallotState => self.report_ballot_state().await,
             RegistryRequest::EnrolPod(pod) => self.enrol_pod(pod).await,
             RegistryRequest::SubmitPod(pod) => match self.review_application(pod).await {
@@ -164,11 +173,18 @@ impl Context {
 
     /// The applicant's agent proposes its join once it runs, so that no query misses it meanwhile.
     async fn enrol_applicant(&self, proposal: Proposal) -> RegistryResponse {
-        let is_available = self.is_active() && self.confirm_roster(PHASE_TIMEOUT).await.is_some();
-        let Some(roster) = self.get_store().get_roster().filter(|_| is_available) else {
+        if !self.is_active() {
+            return self.build_unavailable();
+        }
+        let (serial, clock_offset) = join(
+            self.confirm_roster(PHASE_TIMEOUT),
+            self.measure_clock_offset(),
+        )
+        .await;
+        let Some(roster) = serial.and(self.get_store().get_roster()) else {
             return self.build_unavailable();
         };
-        let now = self.0.runtime.get_time();
+        let now = self.get_median_time(clock_offset);
         let enrol = self.run_job(JobKind::Compute, move |store| {
             let (applicant, pool) = proposal.check_join(&roster, now, &store.get_credential())?;
             let (node, address) = (&applicant.name, &applicant.address);
@@ -189,7 +205,7 @@ impl Context {
     }
 
     /// The certificate is for the key in the roster, so it is of no use to anybody else.
-    fn renew_member(&self, name: &str) -> RegistryResponse {
+    async fn renew_member(&self, name: &str) -> RegistryResponse {
         let inventory = self.get_inventory();
         let node = inventory
             .find_node(name)
@@ -199,7 +215,8 @@ impl Context {
         let Some(subject) = subject.filter(|_| self.is_active()) else {
             return self.build_unavailable();
         };
-        let chain = issue_certificate(self.get_store(), subject, self.0.runtime.get_time());
+        let now = self.get_median_time(self.measure_clock_offset().await);
+        let chain = issue_certificate(self.get_store(), subject, now);
         convert_result(chain.map(RegistryResponse::Renewed))
     }
 }

@@ -24,7 +24,8 @@ const MAX_FILE_COUNT: usize = 256;
 const MAX_DELETED_FILE_COUNT: usize = 64;
 /// A peer keeps no record with a longer [`LogRecord::group_backup`]. A store's is far below it.
 const MAX_GROUP_BACKUP_BYTES: usize = 4 << 20;
-/// A peer keeps the access groups of this many nodes that have left the inventory, since one may join again with its logs.
+/// A peer keeps the records of this many nodes that have left the inventory, since one may return with an older disk, and
+/// the access groups of as many, since one may join again with its logs.
 const MAX_UNLISTED_NODE_COUNT: usize = 32;
 /// Of the peers that answer, this many get each version of the record.
 const KEEPER_COUNT: usize = 3;
@@ -55,8 +56,8 @@ struct SavedRecords {
     kept_records: KeptRecords,
 }
 
-/// By peer, with the time of its enrolment, since a pool's name may pass to another machine.
-type KeptRecords = BTreeMap<String, (Option<Micros>, LogRecord)>;
+/// By peer, with the hash of its key, since a pool's name may pass to another machine.
+type KeptRecords = BTreeMap<String, (Option<u64>, LogRecord)>;
 
 pub(crate) struct LogRecords {
     node: String,
@@ -405,10 +406,10 @@ impl LogRecords {
         Some(record.group_backup)
     }
 
-    /// `enrolled` is that of `peer` in the inventory.
+    /// `key_hash` is that of the key that the roster has for `peer`. A terminated machine returns with the same one.
     pub fn answer_update(
         &mut self,
-        (peer, enrolled): (&str, Option<Micros>),
+        (peer, key_hash): (&str, Option<u64>),
         update: LogRecordUpdate,
     ) -> LogRecordReply {
         let primary = self.records.kept_records.remove(peer);
@@ -417,8 +418,11 @@ impl LogRecords {
         let was_secondary = primary.is_none();
         // A crash between the writes of the two files can leave one in each.
         let kept = (primary.into_iter().chain(secondary)).max_by_key(|(_, record)| record.time);
-        let kept = kept.and_then(|(known, record)| match known.zip(enrolled) {
-            Some((old, new)) if old != new => extract_groups(&record),
+        // While this node's roster lacks the peer's admission, only the state tells a return from another machine.
+        let same_state = (kept.as_ref()).filter(|(_, it)| it.state_time == update.state_time);
+        let key_hash = key_hash.or(same_state.and_then(|(known, _)| *known));
+        let kept = kept.and_then(|(known, record)| match known {
+            Some(_) if known != key_hash => extract_groups(&record),
             _ => Some(record),
         });
         let earlier_record = kept.clone().filter(|record| {
@@ -443,7 +447,7 @@ impl LogRecords {
             true => &mut self.secondary_records,
             false => &mut self.records.kept_records,
         };
-        kept_records.extend(record.map(|record| (peer.to_owned(), (enrolled, record))));
+        kept_records.extend(record.map(|record| (peer.to_owned(), (key_hash, record))));
         LogRecordReply {
             kept_time,
             earlier_record,
@@ -479,15 +483,16 @@ pub(crate) fn get_secondary_period(byte_count: usize) -> Micros {
     byte_count as Micros * SECOND / SECONDARY_BYTES_PER_SECOND as Micros
 }
 
-/// Keeps only the groups of the last nodes that have left. Returns whether it has removed a node.
+/// Keeps the records of the last nodes that have left, and the groups of the last ones that have any. Returns whether
+/// it has removed a node.
 fn remove_unlisted_nodes(kept_records: &mut KeptRecords, is_listed: impl Fn(&str) -> bool) -> bool {
     let node_count = kept_records.len();
-    let mut unlisted = Vec::from_iter(
-        (kept_records.extract_if(.., |node, _| !is_listed(node))).filter_map(
-            |(node, (enrolled, record))| Some((node, (enrolled, extract_groups(&record)?))),
-        ),
-    );
+    let mut unlisted = Vec::from_iter(kept_records.extract_if(.., |node, _| !is_listed(node)));
     unlisted.sort_by_key(|(_, (_, record))| Reverse(record.time));
+    let grouped_records = (unlisted.iter()).filter_map(|(node, (key_hash, record))| {
+        Some((node.clone(), (*key_hash, extract_groups(record)?)))
+    });
+    kept_records.extend(grouped_records.take(MAX_UNLISTED_NODE_COUNT));
     kept_records.extend(unlisted.into_iter().take(MAX_UNLISTED_NODE_COUNT));
     kept_records.len() < node_count
 }

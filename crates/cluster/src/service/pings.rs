@@ -520,8 +520,11 @@ pub(super) async fn answer_pings(resources: &Resources, peer: &str, mut wire: Wi
         let (mut gossip, needs_ping) = exchange.answer_ping(ping.gossip);
         if let Some((records, update)) = resources.log_records.as_ref().zip(update) {
             let inventory = resources.verifier.get_inventory();
-            let enrolled = inventory.find_node(peer).and_then(|node| node.enrolled);
-            gossip.log_record_reply = Some(records.lock().answer_update((peer, enrolled), update));
+            let key_hash = inventory.find_node(peer).map(|node| {
+                node.get_key()
+                    .map_or(0, |key| xxhash_rust::xxh3::xxh3_64(key))
+            });
+            gossip.log_record_reply = Some(records.lock().answer_update((peer, key_hash), update));
         }
         if needs_ping {
             request_ping();

@@ -5,7 +5,7 @@ use crate::config::read_inventory_file;
 use crate::deployment::{DEFAULT_NODE_LIFETIME, Deployment};
 use crate::fleet::check_directory;
 use crate::inventory_sample::sample_inventories;
-use crate::registrars::{check_new_names, check_releases, set_registry};
+use crate::registrars::{check_new_names, check_releases, check_restored_registry, set_registry};
 use anyhow::ensure;
 use insitu_query::Micros;
 use insitu_query::time::parse_duration;
@@ -65,6 +65,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
     let registrars = nodes.iter().filter(|settings| settings.is_registrar);
     let registrars = registrars.map(|settings| settings.node.name.clone());
     set_registry(&mut deployment, registrars.collect(), pools).await?;
+    check_restored_registry(&deployment)?;
     check_releases(&deployment).await?;
     check_new_names(&deployment).await?;
     check_moves(&deployment, is_fleet_running).await?;

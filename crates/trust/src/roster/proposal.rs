@@ -74,7 +74,7 @@ pub enum OperatorAction {
 /// The value that the registrars agree on for one serial number.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Batch {
-    /// On the clock of the registrar that has first proposed it.
+    /// The median of the registrars' clocks, as measured by the one that has first proposed it.
     pub time: i64,
     pub proposals: Vec<Proposal>,
 }

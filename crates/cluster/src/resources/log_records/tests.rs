@@ -276,8 +276,43 @@ fn a_file_with_the_same_banner_and_another_first_time_hides_no_loss() {
 }
 
 #[test]
+fn terminated_machine_that_returns_loses_only_the_files_since_its_snapshot() {
+    for is_restored in [false, true] {
+        let mut fleet = Fleet::new(6);
+        fleet.add_file(0);
+        (0..3).for_each(|_| fleet.run_round());
+        let snapshot = (fleet.state_files[0].clone(), fleet.files.clone());
+        fleet.add_file(1);
+        (0..3).for_each(|_| fleet.run_round());
+        (fleet.nodes.iter_mut()).for_each(|node| node.retain_nodes(|_| false));
+        if is_restored {
+            (fleet.state_files[0], fleet.files) = snapshot;
+        }
+        fleet.restart(0, true);
+        fleet.run_round();
+        assert_eq!(fleet.get_lost_window().is_some(), is_restored);
+    }
+}
+
+#[test]
+fn departures_without_groups_do_not_evict_the_groups_of_an_earlier_one() {
+    let build_entry = |time: Micros| {
+        let record = LogRecord {
+            time,
+            group_backup: Bytes::from_static(if time == 0 { b"groups" } else { b"" }),
+            ..LogRecord::default()
+        };
+        (time.to_string(), (None, record))
+    };
+    let mut records = KeptRecords::from_iter((0..100).map(build_entry));
+    assert!(remove_unlisted_nodes(&mut records, |_| false));
+    assert_eq!(records.len(), MAX_UNLISTED_NODE_COUNT + 1);
+    assert!(records.contains_key("0") && records.contains_key("99"));
+}
+
+#[test]
 fn later_occupant_of_a_name_gets_only_the_groups() {
-    for is_unlisted in [false, true] {
+    for (is_unlisted, key_hash) in [(false, Some(2)), (true, Some(2)), (true, None)] {
         let mut fleet = Fleet::new(2);
         fleet.add_file(0);
         let (groups, now) = (Bytes::from_static(b"groups"), fleet.now);
@@ -290,7 +325,7 @@ fn later_occupant_of_a_name_gets_only_the_groups() {
         keeper.answer_update(("0", Some(1)), update);
         keeper.retain_nodes(|_| !is_unlisted);
         let mut occupant = LogRecords::new("0", &[], now + HOUR);
-        let reply = keeper.answer_update(("0", Some(2)), occupant.build_update("1", now + HOUR));
+        let reply = keeper.answer_update(("0", key_hash), occupant.build_update("1", now + HOUR));
         assert_eq!(occupant.accept_reply("1", reply, now + HOUR), Some(groups));
         assert_eq!(occupant.list_lost_windows(), []);
     }
