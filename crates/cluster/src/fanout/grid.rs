@@ -110,6 +110,27 @@ impl Grid {
 mod tests {
     use super::*;
 
+    /// Bug 2679. Those peers return the node's list of files.
+    #[test]
+    fn node_keeps_several_peers_when_the_grid_grows() {
+        let node_counts = [8, 48, 64, 65, 80, 81, 288, 289, 624, 625, 1_100, 2_000];
+        for (index, &old_count) in node_counts.iter().enumerate() {
+            for &new_count in &node_counts[index..] {
+                let [old, new] = [old_count, new_count].map(Grid::new);
+                for node in 0..old_count {
+                    let kept_count = (0..old_count)
+                        .filter(|&peer| peer != node && old.are_peers(node, peer))
+                        .filter(|&peer| new.are_peers(node, peer))
+                        .count();
+                    assert!(
+                        kept_count >= 3,
+                        "node {node}, {old_count} to {new_count} nodes"
+                    );
+                }
+            }
+        }
+    }
+
     #[test]
     fn every_node_is_within_two_hops_of_every_other() {
         for node_count in [1, 2, 7, 64, 65, 100, 200, 333] {

@@ -34,7 +34,7 @@ impl Operator for GetStatus {
             resources.verifier.get_certificate_expiry(),
             resources.runtime.get_time(),
         );
-        let health = NodeHealth {
+        let mut health = NodeHealth {
             version: env!("CARGO_PKG_VERSION").into(),
             inventory_serial: session.inventory.serial,
             certificate_expiry: expiry,
@@ -50,6 +50,9 @@ impl Operator for GetStatus {
                 .call_store(|leaf| Ok(leaf.get_store().get_status()))
                 .await?,
         };
+        if session.inventory.is_registrar(&resources.config.node) {
+            (health.store.notices).extend(resources.membership.registry.describe_problem());
+        }
         Ok(call.build_block(vec![(session.own_node, health)]))
     }
 

@@ -8,7 +8,7 @@ use insitu_trust::{Ballot, Batch, Decision, Roster, TrustError, Visibility, writ
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use tokio::sync::OwnedMutexGuard;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 const BALLOT_FILE_NAME: &str = "registrar-ballot";
 
@@ -28,6 +28,7 @@ impl Context {
         });
         let acceptor = &self.get_state().acceptor;
         if let Ok(Some(state)) = read.await {
+            acceptor.latest_state.lock().clone_from(&state);
             *acceptor.state.lock().await = state;
         }
         acceptor.loaded.cancel();
@@ -39,6 +40,9 @@ impl Context {
         mut guard: OwnedMutexGuard<BallotState>,
         state: BallotState,
     ) -> Result<(), TrustError> {
+        let (acceptor, context) = (&self.get_state().acceptor, self.clone());
+        *acceptor.latest_state.lock() = state.clone();
+        (acceptor.unstored_since.lock()).get_or_insert_with(Instant::now);
         let write = self.run_job(JobKind::Store(Arc::default()), move |store| {
             store.store_roster()?;
             let (path, bytes) = (
@@ -47,6 +51,7 @@ impl Context {
             );
             write_atomically(&path, &bytes, Visibility::Public, true)?;
             *guard = state;
+            *context.get_state().acceptor.unstored_since.lock() = None;
             Ok(())
         });
         let log_error = |error: &_| tracing::error!(%error, "this registrar cannot vote");
@@ -156,7 +161,7 @@ impl Context {
             acceptor.loaded.cancelled().await;
         }
         // In this order, a vote that the next one replaces meanwhile is in the roster.
-        let (is_active, mut state) = (self.is_active(), acceptor.state.lock().await.clone());
+        let (is_active, mut state) = (self.is_active(), acceptor.latest_state.lock().clone());
         let serial = self.get_serial();
         // The roster has what was decided, and release 0.4.0 cannot decode every batch.
         state.accepted.take_if(|_| state.serial <= serial);

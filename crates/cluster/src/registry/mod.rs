@@ -65,7 +65,10 @@ pub(crate) async fn run_registry_tasks(resources: &Arc<Resources>) {
             context.load_ballot_state().await;
             loop {
                 context.wait_until(|| context.is_registrar()).await;
+                let recovery_start = &context.get_state().acceptor.recovery_start;
+                *recovery_start.lock() = Some(Instant::now());
                 context.recover(agent_start).await;
+                *recovery_start.lock() = None;
                 context.propose_changes().await;
             }
         };

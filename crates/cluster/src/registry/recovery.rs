@@ -1,6 +1,7 @@
 //! The start of a registrar. An old disk looks like a current one, so every start learns from the others what this
 //! registrar may have promised, accepted or required.
 
+use super::state::WARNING_DELAY;
 use super::{Context, PHASE_TIMEOUT};
 use futures::StreamExt;
 use insitu_protocol::registry::{BallotState, RegistryRequest, RegistryResponse};
@@ -14,7 +15,6 @@ use tokio::time::{Instant, sleep, timeout};
 const RETRY_PERIOD: Duration = Duration::from_millis(50);
 /// If no other registrar can have a roster, this one waits so long after its start for the pings of nodes that have one.
 const PING_TIMEOUT: Duration = Duration::from_millis(1_500);
-const WARNING_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 struct Evidence {

@@ -36,7 +36,25 @@ pub(crate) struct RegistryState {
 /// `insitu node leave` has succeeded or failed by then.
 const MAX_LEAVE_DURATION: Duration = Duration::from_secs(30);
 
+/// A registrar that cannot vote for this long has a problem.
+pub(super) const WARNING_DELAY: Duration = Duration::from_secs(10);
+
 impl RegistryState {
+    /// Why this registrar does not vote, for `insitu status`.
+    pub fn describe_problem(&self) -> Option<String> {
+        let is_overdue = |start: &Mutex<Option<Instant>>| {
+            (start.lock()).is_some_and(|start| start.elapsed() >= WARNING_DELAY)
+        };
+        let cause = if is_overdue(&self.acceptor.unstored_since) {
+            "the write of its last vote to the state directory has failed or hangs"
+        } else if is_overdue(&self.acceptor.recovery_start) {
+            "it has not heard from enough other registrars since its start"
+        } else {
+            return None;
+        };
+        Some(format!("this registrar does not vote: {cause}"))
+    }
+
     /// The other nodes learn of this node's departure before it does, and then refuse its queries.
     pub fn is_leaving(&self) -> bool {
         (self.leave_start.lock()).is_some_and(|start| start.elapsed() < MAX_LEAVE_DURATION)
@@ -46,6 +64,12 @@ impl RegistryState {
 #[derive(Default)]
 pub(super) struct Acceptor {
     pub state: Arc<AsyncMutex<BallotState>>,
+    /// `state`, or what is being written to replace it. A hung disk keeps the lock of `state`.
+    pub latest_state: Mutex<BallotState>,
+    /// The start of the first write since the last successful one.
+    pub unstored_since: Mutex<Option<Instant>>,
+    /// Set while the node is a registrar that has not recovered.
+    pub recovery_start: Mutex<Option<Instant>>,
     /// Cancelled once `state` has what the disk had.
     pub loaded: CancellationToken,
     /// Set while the node is a registrar that has recovered.

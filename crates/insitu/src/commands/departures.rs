@@ -94,7 +94,9 @@ async fn is_disk_copy(client: &RegistryClient, node: &Node, state_directory: &Pa
 }
 
 fn is_ephemeral(inventory: &Inventory, pool: &str) -> bool {
-    inventory.find_pool(pool).is_some_and(|it| it.is_ephemeral)
+    inventory
+        .find_member_pool(pool)
+        .is_some_and(|it| it.is_ephemeral)
 }
 
 fn describe_removal(inventory: &Inventory, pool: &str) -> &'static str {
