@@ -114,6 +114,7 @@ The history behind the code: each problem, the options with their numbers, and w
 - [Where a stack trace starts and ends, inside every envelope](design/stack-trace-extent.md)
 - [Where a record ends, and what a crash is](design/record-boundaries.md)
 - [Changing the roster's rules during an upgrade](design/roster-rules.md)
+- [Registrars decide by the median of their clocks](design/registrar-time.md)
 - [Registrars: nodes that join and leave without an operator](design/registrars.md)
 - [Relay tree and two-hop shuffle](design/relay-tree.md)
 - [Which of resumption's checks can go](design/resumption-checks.md)
