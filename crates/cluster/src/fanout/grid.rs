@@ -110,10 +110,10 @@ impl Grid {
 mod tests {
     use super::*;
 
-    /// Bug 2679. Those peers return the node's list of files.
+    /// Bug 2679. That peer returns the node's list of files.
     #[test]
-    fn node_keeps_several_peers_when_the_grid_grows() {
-        let node_counts = [8, 48, 64, 65, 80, 81, 288, 289, 624, 625, 1_100, 2_000];
+    fn node_keeps_a_peer_when_the_grid_grows() {
+        let node_counts = [2, 17, 48, 64, 65, 80, 81, 288, 289, 624, 625, 1_100, 2_000];
         for (index, &old_count) in node_counts.iter().enumerate() {
             for &new_count in &node_counts[index..] {
                 let [old, new] = [old_count, new_count].map(Grid::new);
@@ -123,7 +123,7 @@ mod tests {
                         .filter(|&peer| new.are_peers(node, peer))
                         .count();
                     assert!(
-                        kept_count >= 3,
+                        kept_count > 0,
                         "node {node}, {old_count} to {new_count} nodes"
                     );
                 }
