@@ -62,16 +62,21 @@ pub async fn leave_pool(state_directory: &Path) -> anyhow::Result<ExitStatus> {
         client.submit_proposal(update, REGISTRAR_TIMEOUT).await?;
     }
     let pool = node.enrolment.as_ref().map_or("", |it| &it.pool);
-    // Unlike a termination, a retirement does not record that the machine still has to shut down.
+    // Unlike a termination, a retirement does not record that the machine still has to shut down. A registrar of
+    // release 0.4.0 retires the member of any removed pool.
+    let is_pool_removed = inventory.find_pool(pool).is_none();
     let end = get_current_time()
-        + if is_ephemeral(&inventory, pool) {
+        + if is_ephemeral(&inventory, pool) && !is_pool_removed {
             0
         } else {
             SHUTDOWN_DURATION
         };
     let proposal = Proposal::build_leave(node, end, &credential)?;
     client.submit_proposal(proposal, REGISTRAR_TIMEOUT).await?;
-    println!("node {name:?} is {}", describe_removal(&inventory, pool));
+    match is_pool_removed {
+        true => println!("node {name:?} has left the removed pool {pool:?}"),
+        false => println!("node {name:?} is {}", describe_removal(&inventory, pool)),
+    }
     Ok(ExitStatus::Complete)
 }
 
