@@ -3,6 +3,7 @@
 use super::losses::{Evidence, Loss, Losses, is_known, list_losses};
 use super::recounts::{
     count_by_coordinator_clock, count_settled_matches, find_newest_line, has_early_negation,
+    has_pending_negation,
 };
 use super::sample::{MatchSample, NodeShares, has_step};
 use super::targets::Grouping;
@@ -11,7 +12,7 @@ use insitu_client::{Client, add_default_links};
 use insitu_model::aggregate::{AggregateSpec, GroupBy, GroupFilter, Row};
 use insitu_model::coverage::caveats::Caveat;
 use insitu_model::coverage::{Coverage, GapReason, NodeStatus};
-use insitu_model::record::{Record, Status, Summary};
+use insitu_model::record::{Record, ResultClocks, Status, Summary};
 use insitu_model::request::{Operation, Options, Request};
 use insitu_protocol::statement::Statement;
 use insitu_query::Micros;
@@ -117,7 +118,10 @@ pub(super) async fn observe_query(
         ..Observation::default()
     };
     observation.add_caveats(&summary);
-    if has_negation(&statement) && has_early_negation(client, &request, &observation).await {
+    if has_negation(&statement)
+        && (has_early_negation(client, &request, &observation).await
+            || has_pending_negation(client, &request, &statement, reach).await)
+    {
         observation.early_negation_time = Some(observation.until);
     }
     let is_high = |count: u64| condition.is_met(count) != condition.is_met(0);
@@ -140,6 +144,7 @@ pub(super) async fn observe_query(
             let sample = sample.as_ref();
             (observation.remove_doubtful_matches(client, &request, &statement, &summary, sample))
                 .await?;
+            (observation.add_hidden_loss(client, &request, &statement, &summary)).await;
             (observation.restore_later_matches(client, &request)).await?;
         }
         let unsettled_count = sample
@@ -198,6 +203,12 @@ fn list_present_nodes(coverage: &Coverage) -> Option<BTreeSet<String>> {
     Some(BTreeSet::from_iter(
         nodes.map(|node| strip_reused_name(&node.node).to_owned()),
     ))
+}
+
+fn find_last_log_start(summary: &Summary) -> Option<Micros> {
+    let gaps = summary.coverage.nodes.iter().flat_map(|node| &node.gaps);
+    let starts = gaps.filter(|gap| gap.reason == GapReason::BeforeOldestLog);
+    starts.map(|gap| gap.window.until).max()
 }
 
 fn has_negation(statement: &Statement) -> bool {
@@ -331,12 +342,14 @@ impl Observation {
         summary: &Summary,
         sample: &MatchSample,
     ) -> bool {
-        let gaps = summary.coverage.nodes.iter().flat_map(|node| &node.gaps);
-        let starts = gaps.filter(|gap| gap.reason == GapReason::BeforeOldestLog);
-        let Some(last_start) = starts.map(|gap| gap.window.until).max() else {
+        let Some(last_start) = find_last_log_start(summary) else {
             return false;
         };
-        let margin = request.options.margin.max(self.reach);
+        let skew = request
+            .options
+            .clock_skew
+            .unwrap_or(ResultClocks::DEFAULT_SKEW);
+        let margin = request.options.margin.max(self.reach).saturating_add(skew);
         let listed_end = summary
             .coverage
             .get_uncovered_windows()
@@ -353,6 +366,31 @@ impl Observation {
         let time = format_utc(last_start);
         (self.causes).push(format!("a node has no record of its logs before {time}"));
         true
+    }
+
+    /// Within the margin of a listed deletion, all absences have the reason that [`Self::add_unlisted_loss`] looks for.
+    /// So this repeats it with a margin of `reach`, if a log starts after the last deletion.
+    async fn add_hidden_loss(
+        &mut self,
+        client: &Client,
+        request: &Request,
+        statement: &Statement,
+        summary: &Summary,
+    ) {
+        let end = self.find_end_of_losses();
+        let may_be_hidden = end.is_some()
+            && find_last_log_start(summary) > end
+            && self.reach < request.options.margin;
+        if !may_be_hidden || !has_negation(statement) || self.min_counts == self.max_counts {
+            return;
+        }
+        let mut request = request.clone();
+        request.options.margin = self.reach;
+        if let Some(sample) =
+            sample_matches(client, &request, statement, &Grouping::default(), self).await
+        {
+            self.add_unlisted_loss(&request, summary, &sample);
+        }
     }
 
     /// Lowers `min_counts` by the `possible` matches of `summary` that a loss at any time may have created.

@@ -46,7 +46,7 @@ pub(super) struct MatchSample {
     pub nodes: BTreeSet<String>,
     /// Those that have lost logs between the count and the sample.
     pub lost_nodes: Vec<String>,
-    /// The match times of the absences that a deleted log may have refuted.
+    /// The start times of the absences that a deleted log may have refuted.
     pub deleted_absence_times: Vec<Micros>,
     /// The number of all matches.
     pub total: u64,
@@ -198,7 +198,7 @@ impl MatchSample {
                 self.doubtful_call_count += 1
             }
             None | Some(UNCOVERED_CALL_REASON) => {}
-            Some(DELETED_LOG_REASON) => self.deleted_absence_times.push(trace.match_time),
+            Some(DELETED_LOG_REASON) => self.deleted_absence_times.push(trace.get_time_range().0),
             Some(_) => {
                 // Without parent IDs, each call is possible on all logs too, and only `~>` depends on the spans between.
                 let needs_shown_parent = |step: &Group| {
