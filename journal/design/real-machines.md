@@ -149,7 +149,31 @@ What still misses the target:
 In a later run, the undecided traces all lay within the 5 s in which the nodes' clock histories start. The generator skews each node's timestamps by up to 240 ms, but `plan.py` did not give the agents those offsets, so they
 measured clocks that had not written the logs. By those measurements the gateway had answered 70 ms before its callee's callee failed. While the node between them had no measurement yet, no order fitted, and the gap said so.
 With all three measured, the same contradiction gave a decided but different first error. On 11 local nodes, two of which started 8 s late, the query was `partial` without `--simulate-clock-offsets` and `complete` with it (one run each).
+
 ## The limits after the speed work
 
 **The question, for the same 128 machines:** which of those four misses has the speed work ended, and which query takes an agent past 256 MB now? It is asked twice: of the
 nine broadest queries before the last fixes, to direct them, and of all queries after them.
+
+260c3266 ran for 10 minutes, and 7c001730 for 15, on different machines (together 54 core-hours), with the settings above and one rotation. Each figure is one run.
+
+| Query | 6546b53d, alone | 260c3266, alone; among the six broadest | 7c001730, alone; among the six broadest |
+| --- | --- | --- | --- |
+| `{service:gateway} then {level:error}` | 4.6 s; read 0.2 GB | 2.5 s; read 0.1 GB | 2.5 s; read 0.3 GB |
+| `{retrying} then {service:gateway status:200}` | 4.2 s; read 0.3 GB | | 2.6 s; read 0.3 GB |
+| `{service:gateway} -n 0` | 20.7 s; sent 2.1 GB | 4.8 s, 0.33 GB; 26.5 s | 5.2 s, 0.34 GB; 12.0 s |
+| `{tenant:t-3}` | 5.6 s | 1.7 s; 16.1 s | 1.5 s; 12.3 s |
+| `graph`, estimated | 15.4 s; sent 1.6 GB | 6.8 s, 0.43 GB; 20.9 s | 3.2 s, 0.20 GB; 15.8 s |
+| `{service:checkout} > {service:payment level:warn}` | 18.0 s | 27.1 s, and 8.0 s when repeated; 24.9 s | 6.5 s; 16.5 s |
+| `patterns`, with too many templates | 19 s | 10.1 s; 9.2 s | 5.7 s; 9.5 s |
+| `{"checkout started"} --sort duration`: its range | 592 s | among six, 1,412 s | 1,425 s; 1,457 s |
+| `{service:gateway} --reverse --sort duration`: its range | 234 s | 468 s | 451 s |
+| `--by first_error.service` | partial | partial | complete, 2.6 s |
+| The highest peak of an agent's memory | 321 MiB | 246 MiB | 231 MiB (median 185) |
+
+On 7c001730, all 34 queries passed `limits.py` alone and six at once, and so did the six broadest together. 31 were `complete`. The two rankings and `patterns` were `truncated`, and their counts equalled a rerun on the stated range.
+All 1,200 flagships beside them were right, at p50 97 ms and p99 402 ms. That run gave the agents the generator's clock offsets, which is why its first errors are decided.
+
+- I did not find out why the first `>` of 260c3266 took 27 s. Its join waited last for a node of `checkout`.
+- The flagships beside 260c3266 were not checked: I gave the machines back before their load had ended.
+- Later fixes of scans, link memory, alerts and the parser were not run on these machines. On one machine, a tester took full-size gateways to 269 MiB with several rankings by duration, so 1685 stays open.

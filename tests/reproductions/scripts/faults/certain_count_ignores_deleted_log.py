@@ -1,4 +1,4 @@
-"""Bug 2601: `--certain` drops the matches that an unrelated deleted log makes possible, with an exact count and no caveat.
+"""Bug 2601: `--certain` drops the matches that an unrelated deleted log makes possible, without a caveat.
 
 Retention deletes the oldest rotation of a gateway, whose lines have only request IDs. The pattern's steps rule that log
 out, so it is no gap and no `deleted_logs` caveat. But every absence near its time becomes `possible`, and `--certain`
@@ -42,8 +42,10 @@ def reproduce(is_control):
     return (
         count["total"] == MATCH_COUNT or (is_flagged and not is_control),
         f"{MATCH_COUNT} matches, or a caveat and partial rows",
-        f"exit_code={exit_code} status={summary['status']} count={count} caveats={caveats} "
-        f"partial_rows={partial_row_count} notices={summary['notices']}",
+        (
+            f"exit_code={exit_code} status={summary['status']} count={count} caveats={caveats} "
+            f"partial_rows={partial_row_count} notices={summary['notices']}"
+        ),
     )
 
 
