@@ -2,8 +2,8 @@
 deliveries delay the coordinators' heartbeats, which starts further attempts. The query gives no answer.
 
 `serve` has 72 healthy nodes behind one link of 1 Mbit/s with a queue of 2 s. A page of 1.5 MB needs 12 s on it. The
-control requests the same bytes as 19 timelines, which is below the minimum for deliveries. The bug shows if two of three
-queries have no answer, although the link has carried their page five times.
+control requests the same bytes as 19 timelines, which is below the minimum for deliveries. The bug shows if two of
+three queries have no answer, although the link has carried their page five times.
 """
 
 # needs: root, tun
