@@ -912,6 +912,15 @@ impl<'a> Trial<'a> {
             state.awaits_detail = true;
             return Membership::Tentative;
         }
+        // After `Failed: TypeError: text`, the rest of that text precedes the frames.
+        let is_labelled_message = || {
+            state.level.is_none()
+                && !state.has_whole_message
+                && !names_exception
+                && stack_trace::mentions_exception(&state.head)
+                && !stack_trace::mentions_exception(line)
+                && !stack_trace::is_class_line(line)
+        };
         let max_text_count = if is_in_python_message || state.has_go_stack {
             MAX_MESSAGE_LINES
         } else if state.has_frame {
@@ -923,7 +932,7 @@ impl<'a> Trial<'a> {
         {
             // Any time may have passed since the first line.
             0
-        } else if state.is_failure {
+        } else if state.is_failure || is_labelled_message() {
             MAX_MESSAGE_LINES
         } else {
             u8::from(state.has_timestamp && may_start_trace())

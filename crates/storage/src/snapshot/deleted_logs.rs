@@ -297,7 +297,10 @@ impl DeletedLogs {
         let state = self.state.lock();
         for (id, log) in listed.iter_mut().filter(|it| it.1.has_undated_end) {
             match state.listed.get(id).filter(|known| known.has_undated_end) {
-                Some(known) => log.dated_duration = known.dated_duration,
+                Some(known) => {
+                    (log.dated_duration, log.undated_end) =
+                        (known.dated_duration, known.undated_end);
+                }
                 None => unread_ids.extend(log.is_live.then_some(*id)),
             }
         }
@@ -308,9 +311,11 @@ impl DeletedLogs {
                 && !generation.is_compressed
                 && let Some(log) = listed.get_mut(&generation.id)
                 && let Ok(tail) = Tail::read(&file.content, generation.length, work)
-                && let Some(time) = tail.max_time.filter(|time| log.window.contains(*time))
             {
-                log.dated_duration = (time + 1).saturating_sub(log.window.since);
+                log.undated_end = generation.length.zip(tail.undated_end_hash);
+                if let Some(time) = tail.max_time.filter(|time| log.window.contains(*time)) {
+                    log.dated_duration = (time + 1).saturating_sub(log.window.since);
+                }
             }
         }
     }

@@ -57,6 +57,9 @@ pub struct ListedLog {
     /// If it `has_undated_end`: from its first time to the end of the last timestamp that was read, or 0. Stored with `evidence`.
     #[serde(skip)]
     pub dated_duration: Micros,
+    /// The length at which `dated_duration` was read, and the hash of the undated end. `None` before the agent's start.
+    #[serde(skip)]
+    pub undated_end: Option<(u64, u64)>,
     /// The device, the inode and the birth time of its file. `None` before the agent's start.
     #[serde(skip)]
     pub file_key: Option<FileKey>,
@@ -127,6 +130,9 @@ pub struct Extent {
     pub content_until: Micros,
     /// The generation has reached `length` again, with other content.
     pub is_overwritten: bool,
+    /// Of the events from the last timestamp to `length`, if this run of the agent has read them.
+    #[serde(skip)]
+    pub undated_end_hash: Option<u64>,
 }
 
 impl Extent {
@@ -158,6 +164,8 @@ impl ListedLog {
             },
             content_until: self.content_until,
             is_overwritten: false,
+            undated_end_hash: (self.undated_end)
+                .and_then(|(length, hash)| (Some(length) == self.length).then_some(hash)),
         }
     }
 
@@ -173,7 +181,7 @@ impl ListedLog {
         if is_shorter || known.is_dated && !self.is_dated {
             (self.window, self.is_dated) = (known.window, known.is_dated);
             self.has_undated_end = known.has_undated_end;
-            self.dated_duration = known.dated_duration;
+            (self.dated_duration, self.undated_end) = (known.dated_duration, known.undated_end);
             self.content_until = match self.length > known.length {
                 true => known.content_until.max(self.content_until),
                 false => known.content_until,
@@ -310,6 +318,7 @@ pub fn describe_files(
                 has_undated_end: file.head.first_time.is_some()
                     && (generation.write_history).is_write_time(known.until.saturating_sub(1)),
                 dated_duration: 0,
+                undated_end: None,
                 file_key: Some((generation.get_file_id(), generation.get_birth_time())),
                 modified: generation.modified,
                 listed_at: now,

@@ -59,7 +59,18 @@ pub fn find_remainder(
             }
         }
         length => Remainder::Start {
-            last_time: read_last_time(length),
+            last_time: Tail::read(&file.content, length, work)
+                .ok()
+                .and_then(|tail| {
+                    // A rewrite that has kept the last timestamp and all bytes after its event reaches the last write.
+                    let has_kept_end = generation.id != extent.generation_id
+                        && tail.undated_end_hash.is_some()
+                        && tail.undated_end_hash == extent.undated_end_hash
+                        && tail.max_time? + 1 == extent.known_until;
+                    has_kept_end
+                        .then_some(extent.content_until)
+                        .or(tail.max_time)
+                }),
             is_same_generation: generation.id == extent.generation_id && length.is_some(),
             growing_id: length.map(|_| generation.id),
         },

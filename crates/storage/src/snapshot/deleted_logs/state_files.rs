@@ -154,6 +154,7 @@ fn decode_deleted_logs(bytes: &[u8]) -> Option<(Vec<DeletedLog>, Option<GroupCon
         });
         log.evidence = evidence.next().unwrap_or_else(|| Evidence {
             extent: Some(Extent {
+                undated_end_hash: None,
                 generation_id: log.generation_id,
                 first_time: log.window.since,
                 length: None,

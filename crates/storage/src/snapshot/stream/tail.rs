@@ -16,6 +16,8 @@ pub struct Tail {
     /// The offset of the last of them.
     pub last_dated_offset: Option<u64>,
     pub last_time: Option<Micros>,
+    /// Of the bytes of the events without a timestamp that follow the last of them.
+    pub undated_end_hash: Option<u64>,
 }
 
 impl Tail {
@@ -42,7 +44,7 @@ impl Tail {
             true => 0,
             false => memchr::memchr(b'\n', &bytes).map_or(bytes.len(), |index| index + 1),
         };
-        let mut tail = Tail::default();
+        let (mut tail, mut undated_offset) = (Tail::default(), None);
         parse_events(
             &mut content.create_parser(state),
             &bytes[fragment_length..],
@@ -54,9 +56,15 @@ impl Tail {
                     tail.max_time = tail.max_time.max(Some(located.event.time));
                     tail.last_dated_offset = Some(located.locator.offset);
                     tail.last_time = Some(located.event.time);
+                    undated_offset = None;
+                } else if tail.last_time.is_some() {
+                    undated_offset.get_or_insert(located.locator.offset);
                 }
             },
         );
+        tail.undated_end_hash = undated_offset
+            .and_then(|start| bytes.get(start.checked_sub(offset)? as usize..))
+            .map(xxhash_rust::xxh3::xxh3_64);
         Ok(tail)
     }
 }
