@@ -334,7 +334,7 @@ impl<O: Operator> Scan<O> {
                 && !leaf.work.is_long();
             Slicer::new(
                 self.slicing,
-                &extents,
+                (&extents, window.until),
                 index_use,
                 leaf.request.window.intersect(past),
                 timeout,

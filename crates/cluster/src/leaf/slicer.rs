@@ -71,10 +71,25 @@ fn count_unindexed_bytes(extents: &[Extent]) -> u64 {
     unindexed.map(|extent| extent.byte_count).sum()
 }
 
+/// The part of `extent` before `until`, if its events are spread evenly. Content that can only be read whole stays whole.
+fn truncate_extent(extent: Extent, until: Micros) -> Extent {
+    let window = extent.window;
+    if until <= window.since || window.until <= until {
+        return extent;
+    }
+    let share = (until as f64 - window.since as f64) / (window.until as f64 - window.since as f64);
+    Extent {
+        window: Window { until, ..window },
+        byte_count: (extent.byte_count as f64 * share) as u64,
+        ..extent
+    }
+}
+
 impl Slicer {
+    /// The scan reads the events of `extents` before `read_until`, which lies after `window` if there is a margin.
     pub fn new(
         slicing: Slicing,
-        extents: &[Extent],
+        (extents, read_until): (&[Extent], Micros),
         index_use: IndexUse,
         window: Window,
         timeout: Duration,
@@ -91,7 +106,8 @@ impl Slicer {
             slicing,
             extents: extents
                 .iter()
-                .map(|extent| (extent.window, get_cost(extent)))
+                .map(|&extent| truncate_extent(extent, read_until))
+                .map(|extent| (extent.window, get_cost(&extent)))
                 .collect(),
             window,
             frontier: None,
@@ -224,7 +240,7 @@ mod tests {
         };
         let mut slicer = Slicer::new(
             slicing,
-            &[extent],
+            (&[extent], window.until),
             index_use,
             window,
             Duration::from_secs(60),
@@ -274,14 +290,56 @@ mod tests {
                         byte_count: byte_count as u64,
                         is_indexed: true,
                     };
-                    let slicer =
-                        Slicer::new(slicing, &[extent], IndexUse::Nothing, window, timeout);
+                    let slicer = Slicer::new(
+                        slicing,
+                        (&[extent], window.until),
+                        IndexUse::Nothing,
+                        window,
+                        timeout,
+                    );
                     let seconds = slicer.get_finished_share() * byte_count / BYTES_PER_SECOND;
                     assert!(
                         seconds < timeout.as_secs_f64() / 8.0,
                         "{slicing:?}, {byte_count} bytes, {timeout:?}: {seconds} s"
                     );
                 }
+            }
+        }
+    }
+
+    #[test]
+    fn content_after_the_window_does_not_change_the_slices() {
+        let window = Window {
+            since: 0,
+            until: HOUR,
+        };
+        let list_frontiers = |slicing, hour_count: f64| {
+            let extent = Extent {
+                window: Window {
+                    since: 0,
+                    until: (hour_count * HOUR as f64) as Micros,
+                },
+                byte_count: (hour_count * BYTES_PER_HOUR) as u64,
+                is_indexed: true,
+            };
+            let (content, timeout) = ((&[extent][..], window.until), Duration::from_secs(1));
+            let mut slicer = Slicer::new(slicing, content, IndexUse::Nothing, window, timeout);
+            let mut frontiers = Vec::new();
+            while let Some(frontier) = slicer.get_frontier() {
+                frontiers.push(frontier);
+                let seconds = count_bytes(&[slicer.get_range().intersect(window)]) / 125e6;
+                slicer.advance(Duration::from_secs_f64(seconds), None);
+            }
+            frontiers
+        };
+        for slicing in [Slicing::Disjoint, Slicing::Growing] {
+            let expected = list_frontiers(slicing, 1.0);
+            for hour_count in [1.125, 2.0, 16.0] {
+                assert_eq!(
+                    list_frontiers(slicing, hour_count),
+                    expected,
+                    "{hour_count} hours"
+                );
             }
         }
     }
