@@ -1,9 +1,11 @@
 //! One log file with its predecessors, as one listing saw it.
 
+use crate::error::Problem;
 use crate::generation::Generation;
+use crate::names::{list_base_names, strip_compression};
 use crate::service::derive_service;
 use insitu_streams::order::FileNaming;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 #[derive(Clone, Debug)]
@@ -27,5 +29,24 @@ impl Stream {
         self.default_service
             .get_or_init(|| derive_service(&self.path))
             .clone()
+    }
+
+    /// Whether `problem` is a rotation of this stream whose last write lies between those of `older` and `newer`.
+    pub fn is_rotation_between(&self, problem: &Problem, [older, newer]: [&Generation; 2]) -> bool {
+        let is_between = |time| older.modified < time && time <= newer.modified;
+        let Some(name) =
+            (problem.path.file_name()).filter(|_| problem.modified.is_some_and(is_between))
+        else {
+            return false;
+        };
+        let paths = [&older.path, &newer.path].map(Path::new);
+        let is_copy = |path: &&Path| {
+            strip_compression(path.as_os_str()) == strip_compression(problem.path.as_os_str())
+        };
+        paths
+            .iter()
+            .any(|path| path.parent() == problem.path.parent())
+            && !paths.iter().any(is_copy)
+            && (list_base_names(name).iter()).any(|base| Some(&**base) == self.path.file_name())
     }
 }

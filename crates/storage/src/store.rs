@@ -190,7 +190,13 @@ impl Store {
         }
         let scan_cache = &self.shared.scan_cache;
         let should_defer = |_, file: &LogFile| may_defer_joins && has_unread_end(file, scan_cache);
-        let unjoined_files = join_continuations(&mut layout.files, should_defer, scan_cache, &work);
+        let unjoined_files = join_continuations(
+            &mut layout.files,
+            &layout.deletions,
+            should_defer,
+            scan_cache,
+            &work,
+        );
         let mut snapshot = NodeSnapshot::new(self.shared.clone(), work, layout);
         snapshot.unjoined_files = unjoined_files;
         (Arc::new(snapshot), check)

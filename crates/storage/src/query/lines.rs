@@ -191,6 +191,9 @@ impl NodeSnapshot {
                     .for_each(add_member),
             }
         }
+        for (file_index, hole) in finder.holes.into_iter().filter(|_| context > 0) {
+            (self.findings.lock()).add_context_hole(&self.files[file_index], hole);
+        }
         let (positions, lines) =
             self.read_located_lines(locators, requests, search.map(|search| &search.filter));
         let find_line = |position: Position| positions.binary_search(&position).ok();

@@ -210,6 +210,7 @@ impl NodeSnapshot {
         for gap in &mut gaps {
             gap.window = gap.window.intersect(window);
         }
+        gaps.extend_from_slice(&self.findings.lock().context_gaps);
         let notice = untimed_paths.first().map(|path| {
             let others = match untimed_paths.len() - 1 {
                 0 => String::new(),

@@ -3,7 +3,8 @@
 use crate::support::*;
 use insitu_model::coverage::{DeletedContent, GapReason};
 use insitu_model::follow::{CursorSearch, Cursors};
-use insitu_model::store::{LineSearch, LogStore};
+use insitu_model::record::{Line, LineKey};
+use insitu_model::store::{LineSearch, LogStore, Snapshot};
 use insitu_query::Micros;
 use insitu_query::filter::Filter;
 use insitu_query::syntax::parse_filter;
@@ -78,6 +79,16 @@ impl Host {
             let time = UNIX_EPOCH + Duration::from_micros(get_time(second) as u64 + 500);
             file.set_modified(time).unwrap();
         }
+    }
+
+    /// Replaces the content of a log, and dates the write at `second`.
+    fn write_log(&self, name: &str, content: &[u8], second: i64) {
+        let path = self.get_path("logs").join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        let mut file = File::create(path).unwrap();
+        file.write_all(content).unwrap();
+        let time = UNIX_EPOCH + Duration::from_micros(get_time(second) as u64);
+        file.set_modified(time).unwrap();
     }
 
     fn cut_log(&self, name: &str, line_count: usize) {
@@ -695,5 +706,112 @@ fn follower_has_a_gap_only_for_an_unlisted_log_of_its_groups() {
         }
         let (_, gaps) = run_poll(&store, Some(&cursors));
         assert_eq!(gaps.is_empty(), group == "default", "{is_outage}: {gaps:?}");
+    }
+}
+
+fn find_all_keys(snapshot: &dyn Snapshot) -> Vec<LineKey> {
+    let search = LineSearch {
+        is_reversed: false,
+        filter: &Filter::And(Vec::new()),
+        window: Window::ALL,
+        limit: 1 << 20,
+        before: None,
+        needs_count: false,
+    };
+    snapshot.find_lines(&search).keys
+}
+
+/// Four rotations of ten events each. Every rotation has cut a stack trace, whose frame names the second of its event.
+#[test]
+fn neither_context_nor_an_event_crosses_lost_content() {
+    const NAMES: [&str; 4] = ["a.log.3", "a.log.2", "a.log.1", "a.log"];
+    let format_frame = |second: i64| format!("\tat com.acme.Job.run{second}(Job.java:10)");
+    for (lost_index, lost_name) in NAMES[..3].iter().enumerate() {
+        for (kept_count, has_index) in [(0, false), (0, true), (5, false), (5, true)] {
+            let (host, case) = (Host::new(), (lost_index, kept_count, has_index));
+            let write_rotation = |index: usize, event_count: i64| {
+                let start = 10 * index as i64;
+                let frame = (index > 0).then(|| format_frame(start - 1) + "\n");
+                let format_event = |second| {
+                    let time = jiff::Timestamp::from_second(START_SECOND + second).unwrap();
+                    format!("{time} ERROR [main] failed\njava.lang.IllegalStateException: closed\n")
+                };
+                let events = (start..start + event_count).map(format_event);
+                let text = String::from_iter(frame.into_iter().chain(events));
+                host.write_log(NAMES[index], text.as_bytes(), start + event_count - 1);
+            };
+            (0..NAMES.len()).for_each(|index| write_rotation(index, 10));
+            let store =
+                host.open_store(&["a.log"], host.create_index_config().filter(|_| has_index));
+            if has_index {
+                wait_until_indexed(&store);
+            }
+            assert_eq!(
+                find_all_keys(&*store.open_snapshot(Arc::default())).len(),
+                40
+            );
+            match kept_count {
+                0 => host.remove_log(lost_name),
+                _ => write_rotation(lost_index, kept_count),
+            }
+            let lost_seconds = 10 * lost_index as i64 + kept_count..10 * lost_index as i64 + 10;
+            let is_hole = lost_seconds.start > 0;
+            for second in (0..40).filter(|second| !lost_seconds.contains(second)) {
+                let snapshot = store.open_snapshot(Arc::default());
+                let keys = find_all_keys(&*snapshot).into_iter();
+                // The frame without its event has the time of the next one, and the lower offset.
+                let keys = keys.filter(|key| key.time == get_time(second));
+                let key = keys.max_by_key(|key| key.id.offset).unwrap();
+                let lines = snapshot.read_lines(std::slice::from_ref(&key), 1);
+                let line = lines.iter().find(|line| !line.is_context).unwrap();
+                let text = String::from_utf8_lossy(line.content.get_text());
+                let has_frame = second % 10 == 9 && second < 39 && second + 1 != lost_seconds.start;
+                let frame = text.lines().find(|line| line.starts_with('\t'));
+                assert_eq!(
+                    frame,
+                    has_frame.then(|| format_frame(second)).as_deref(),
+                    "{case:?}, {second}"
+                );
+                let is_neighbour = |line: &Line| (line.key.time - key.time).abs() <= SECOND;
+                assert!(lines.iter().all(is_neighbour), "{case:?}, {second}");
+                let gaps = snapshot.get_report(Window::at(key.time)).gaps;
+                let has_gap = gaps.iter().any(|gap| gap.reason == GapReason::Deleted);
+                assert_eq!(
+                    has_gap,
+                    is_hole && second + 1 == lost_seconds.start,
+                    "{case:?}, {second}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn event_does_not_cross_a_rotation_that_cannot_be_read() {
+    let time = jiff::Timestamp::from_second(START_SECOND).unwrap();
+    let header = format!("{time} ERROR [main] failed\njava.lang.IllegalStateException: closed\n");
+    let rest = format!("\tat com.acme.Job.run(Job.java:10)\n{time} INFO [main] started\n");
+    for (name, second, is_between) in [
+        ("a.log.1.gz", 10, true),
+        ("a.log.3.gz", -10, false),
+        ("b.log.1.gz", 10, false),
+    ] {
+        let host = Host::new();
+        for (name, content, second) in [
+            ("a.log.2", header.as_bytes(), 0),
+            (
+                name,
+                b"\x1f\x8b\x08\0\0\0\0\0\0\x03\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff",
+                second,
+            ),
+            ("a.log", rest.as_bytes(), 20),
+        ] {
+            host.write_log(name, content, second);
+        }
+        let store = host.open_store(&["*.log"], None);
+        let snapshot = store.open_snapshot(Arc::default());
+        let lines = snapshot.read_lines(&find_all_keys(&*snapshot), 0);
+        let is_header = |line: &Line| line.content.get_text() == header.trim_end().as_bytes();
+        assert_eq!(lines.iter().any(is_header), is_between, "{name}");
     }
 }

@@ -8,6 +8,7 @@ use insitu_index::ExtentRef;
 use insitu_index::block::{Block, BlockReader, Rows};
 use insitu_index::events::Locator;
 use insitu_index::shape_table::ShapeHead;
+use insitu_query::time::Window;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
@@ -56,6 +57,8 @@ pub struct LocatorFinder<'a> {
     /// By file index, each with its start offset.
     units: HashMap<usize, Vec<(u64, Unit<'a>)>>,
     recent: Vec<((usize, usize), Events)>,
+    /// The times of the deleted content at which neighbours have ended, by the index of the file after it.
+    pub holes: HashMap<usize, Window>,
 }
 
 impl<'a> LocatorFinder<'a> {
@@ -69,6 +72,7 @@ impl<'a> LocatorFinder<'a> {
             snapshot,
             units: HashMap::default(),
             recent: Vec::new(),
+            holes: HashMap::default(),
         }
     }
 
@@ -207,7 +211,7 @@ impl<'a> LocatorFinder<'a> {
         })
     }
 
-    /// The unit before or after `unit` in its stream.
+    /// The unit before or after `unit` in its stream, unless deleted content lies between them.
     fn find_adjacent_unit(
         &mut self,
         (file_index, index): (usize, usize),
@@ -222,8 +226,17 @@ impl<'a> LocatorFinder<'a> {
         }
         let files = &self.snapshot.files;
         let next_file_index = file_index.checked_add_signed(step)?;
-        let newer = files.get(next_file_index.max(file_index))?;
+        let newer_index = next_file_index.max(file_index);
+        let newer = files.get(newer_index)?;
         if !newer.position.has_predecessor() {
+            return None;
+        }
+        let (pair, scan_cache) = (
+            [&files[newer_index - 1], newer],
+            &self.snapshot.shared.scan_cache,
+        );
+        if let Some(hole) = self.snapshot.deletions.find_hole(pair, scan_cache) {
+            self.holes.insert(newer_index, hole);
             return None;
         }
         Some((

@@ -19,6 +19,8 @@ pub struct Findings {
     /// Contains all windows for which files were joined.
     pub joined_window: Option<Window>,
     pub gaps: Vec<Gap>,
+    /// The deleted content at which context lines have ended. Like them, it may lie outside the query's window.
+    pub context_gaps: Vec<Gap>,
     pub notices: BTreeSet<String>,
     /// Some listed file could not be read.
     pub has_read_error: bool,
@@ -149,6 +151,20 @@ impl Findings {
             || path.is_none()
         {
             self.add_gap(path, window, &ReadError::Gone);
+        }
+    }
+
+    /// Records that context lines have ended at the content of `window`, which the stream of `file` has lost.
+    pub fn add_context_hole(&mut self, file: &LogFile, window: Window) {
+        let gap = Gap {
+            window,
+            reason: GapReason::Deleted,
+            path: Some(file.get_stream_path()),
+            round: None,
+            detail: None,
+        };
+        if !self.context_gaps.contains(&gap) {
+            self.context_gaps.push(gap);
         }
     }
 

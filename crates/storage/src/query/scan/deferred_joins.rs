@@ -36,6 +36,7 @@ impl NodeSnapshot {
         remove_continuations(&mut snapshot.files);
         snapshot.unjoined_files = join_continuations(
             &mut snapshot.files,
+            &self.deletions,
             |index, _| indexes.binary_search(&index).is_ok(),
             &self.shared.scan_cache,
             &self.work,

@@ -9,6 +9,7 @@ use insitu_model::store::SnapshotFile;
 use insitu_query::Micros;
 use insitu_query::filter::{Filter, Predicate, Target};
 use insitu_query::time::Window;
+use std::cell::LazyCell;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -113,6 +114,45 @@ impl DeletionView {
             contents.push(content);
         }
         contents
+    }
+
+    /// The times of the listed content that is lost between `older` and `newer`, which are adjacent files of a stream.
+    pub fn find_hole(
+        &self,
+        [older, newer]: [&LogFile; 2],
+        scan_cache: &ScanCache,
+    ) -> Option<Window> {
+        self.logs.first()?;
+        let stream_hash = hash_path(&newer.get_stream().path);
+        let generations = [older, newer].map(|file| &file.content.generation);
+        let starts = LazyCell::new(|| {
+            [older, newer].map(|file| match file.head.first_time {
+                Some(time) => time,
+                None => get_start_time(file, scan_cache).min(file.content.generation.modified),
+            })
+        });
+        // A concurrent listing may have recorded a deletion that followed this snapshot's.
+        let logs = self.logs.iter().filter(|log| {
+            log.stream_hash == stream_hash
+                && generations.iter().all(|it| it.id != log.generation_id)
+                && self.is_of_groups(log)
+        });
+        let get_hole = |log: &DeletedLog| {
+            let (lost, [older_start, newer_start]) = (log.details.lost_window?, *starts);
+            // The lost end of a file lies after that file, unless the file has got later events since.
+            let is_between = match log.details.is_start_kept {
+                true if log.window.since == older_start => {
+                    older.get_known_window(scan_cache).until <= lost.until
+                }
+                true if log.window.since == newer_start => false,
+                _ => {
+                    older_start < lost.since
+                        && (lost.since < newer_start || lost.until <= newer_start.saturating_add(1))
+                }
+            };
+            is_between.then_some(lost)
+        };
+        logs.filter_map(get_hole).reduce(Window::unite)
     }
 
     /// The logs that `files`, which are all of the snapshot's, lack.

@@ -5,6 +5,7 @@ use super::continuation::{
     compute_boundary_key, is_known_unrelated, join_continuations, may_continue_frame,
 };
 use crate::cache::scans::ScanCache;
+use crate::snapshot::deleted_logs::view::DeletionView;
 use crate::snapshot::log_file::LogFile;
 use foldhash::HashSet;
 use insitu_index::SegmentSet;
@@ -40,7 +41,13 @@ pub fn record_boundaries(files: &[LogFile], scan_cache: &ScanCache, work: &Arc<W
                 copy.position = file.position.clone();
                 copy
             });
-            join_continuations(&mut copies, |_, _| false, scan_cache, work);
+            join_continuations(
+                &mut copies,
+                &DeletionView::default(),
+                |_, _| false,
+                scan_cache,
+                work,
+            );
         }
         keys.extend(compute_boundary_key(older, newer).filter(|_| is_unrelated()));
     }

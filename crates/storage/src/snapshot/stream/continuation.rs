@@ -5,6 +5,7 @@ use super::split_line::{
 };
 use crate::cache::scans::{HEAD_BYTES, ScanCache};
 use crate::content::{Content, Continuation, EventStream};
+use crate::snapshot::deleted_logs::view::DeletionView;
 use crate::snapshot::log_file::{LogFile, Part};
 use insitu_formats::Micros;
 use insitu_formats::limits::MAX_FRAME_BYTES;
@@ -26,9 +27,10 @@ const SAMPLE_BYTES: usize = 8 << 10;
 const MIN_DEFERRED_BYTES: u64 = 64 << 10;
 
 /// Moves the first lines of each of `files` that continue the last frame of its predecessor to that frame. It skips the
-/// predecessors that `should_defer` accepts, and returns their indexes.
+/// predecessors that `should_defer` accepts, and returns their indexes. No frame continues across lost or unreadable content.
 pub fn join_continuations(
     files: &mut [LogFile],
+    deletions: &DeletionView,
     should_defer: impl Fn(usize, &LogFile) -> bool,
     scan_cache: &ScanCache,
     work: &Arc<Work>,
@@ -36,7 +38,7 @@ pub fn join_continuations(
     let (mut owner_index, mut deferred_indexes) = (0, Vec::new());
     for index in 1..files.len() {
         let (older, newer) = files.split_at_mut(index);
-        let owner = &mut older[owner_index];
+        let owner = &older[owner_index];
         let file = &mut newer[0];
         let summaries = owner.get_outline().zip(file.get_summary());
         if summaries
@@ -47,6 +49,14 @@ pub fn join_continuations(
         }
         let mut is_decided =
             !may_continue_frame(file) || is_known_unrelated(owner, file, scan_cache);
+        if !is_decided
+            && file.position.is_rotation()
+            && lacks_content_between([&older[index - 1], file], deletions, scan_cache)
+        {
+            owner_index = index;
+            continue;
+        }
+        let owner = &mut older[owner_index];
         if !is_decided && file.position.is_rotation() && should_defer(owner_index, owner) {
             deferred_indexes.push(owner_index);
         } else if !is_decided && file.position.has_predecessor() {
@@ -62,6 +72,18 @@ pub fn join_continuations(
         }
     }
     deferred_indexes
+}
+
+/// Whether a deleted, truncated or unreadable rotation had content between two adjacent files of a stream.
+fn lacks_content_between(
+    pair @ [_, newer]: [&LogFile; 2],
+    deletions: &DeletionView,
+    scan_cache: &ScanCache,
+) -> bool {
+    let generations = pair.map(|file| &*file.content.generation);
+    let mut problems = newer.listing.problems.iter();
+    problems.any(|problem| newer.get_stream().is_rotation_between(problem, generations))
+        || deletions.find_hole(pair, scan_cache).is_some()
 }
 
 /// Identifies all that the join of two files depends on. `None` unless the index covers both.
