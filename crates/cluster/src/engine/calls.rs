@@ -93,8 +93,9 @@ pub(super) struct Calls {
     pub link_refusals: Option<Vec<NodeIndex>>,
     /// A node has had no memory for the links of all its pairs.
     pub needs_link_filters: bool,
-    /// A pass has found that the templates of all nodes may fit an exact result.
-    pub needs_exact_templates: bool,
+    /// Set while templates are counted again, since a rough count has shown that all may fit an exact result. It has the
+    /// nodes that finished the rough count, which the query returns if their exact one misses the deadline.
+    pub recounted_nodes: Option<Vec<NodeIndex>>,
     /// The size of the blocks that the current pass has received, and that are not kept.
     pub unreserved_bytes: u64,
     pub usage: QueryUsage,
@@ -162,7 +163,7 @@ impl Calls {
             last_link_round: None,
             link_refusals: None,
             needs_link_filters: false,
-            needs_exact_templates: false,
+            recounted_nodes: None,
             unreserved_bytes: 0,
             usage: QueryUsage::new(session.own_node),
         }

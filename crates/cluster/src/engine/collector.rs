@@ -98,7 +98,10 @@ impl Pass<'_> {
             tokio::select! {
                 biased;
                 () = &mut end, if !collector.is_late => {
-                    if !is_first || !self.aggregate_memory.has_waited() {
+                    if !is_first
+                        || !self.aggregate_memory.has_waited()
+                        || self.calls.recounted_nodes.is_some()
+                    {
                         break;
                     }
                     // These nodes had finished in time, and the query has discarded their replies.

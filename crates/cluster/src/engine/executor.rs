@@ -161,6 +161,7 @@ async fn try_pass(pass: &mut Pass<'_>) -> bool {
 
 /// Waits for the memory that the `exhausted` pass has lacked, and runs it again. A final pass first waits for its nodes,
 /// so that it holds no memory meanwhile. Without memory soon after the deadline, the returned pass covers no node.
+/// An exact count of templates waits only until the deadline, and is then replaced by the rough one.
 async fn repeat_pass(exhausted: Pass<'_>) -> Pass<'_> {
     let Pass {
         context,
@@ -186,6 +187,7 @@ async fn repeat_pass(exhausted: Pass<'_>) -> Pass<'_> {
         )
         .await;
     }
+    let is_recount = calls.recounted_nodes.is_some();
     // A node holds the memory of a reply until it has been received.
     let receive_updates = async {
         loop {
@@ -194,6 +196,9 @@ async fn repeat_pass(exhausted: Pass<'_>) -> Pass<'_> {
     };
     let wait = run_with(memory.wait_for_memory(), receive_updates);
     let wait_until_overdue = async {
+        if is_recount {
+            return context.wait_until_due().await;
+        }
         context.wait_for_repeated_scan_timeout().await;
         sleep(LATE_MEMORY_TIMEOUT).await;
     };
@@ -203,7 +208,10 @@ async fn repeat_pass(exhausted: Pass<'_>) -> Pass<'_> {
     }
     calls.keeps_blocks = rule != CutRule::Complete;
     let mut pass = Pass::new(context, calls, rule);
-    if result == Some(Ok(())) {
+    if is_recount && result.is_none() {
+        pass.calls.recounted_nodes = None;
+        pass.aggregate_memory.mark_exhausted();
+    } else if result == Some(Ok(())) {
         pass.aggregate_memory = memory;
         // A restart would give the memory up again.
         pass.calls.has_unkept_replies = true;

@@ -8,6 +8,7 @@ use futures::future::{join, join_all};
 use insitu_client::Response;
 use insitu_cluster::Limits;
 use insitu_model::aggregate::{AggregateSpec, GroupBy};
+use insitu_model::causes::Analysis;
 use insitu_model::coverage::GapReason;
 use insitu_model::record::{Record, Status};
 use insitu_model::request::{Operation, Request};
@@ -196,6 +197,45 @@ fn check_coverage_at_timeout(query_count: usize, scan_duration: Duration) {
             );
         }
     });
+}
+
+#[test]
+fn patterns_return_the_rough_count_if_the_exact_one_misses_the_timeout() {
+    for (has_revisions, has_slices) in [(false, false), (false, true), (true, false), (true, true)]
+    {
+        simulate(async {
+            let fleet = start_fleet().await;
+            for node in 0..4 {
+                let byte_count = usize::from(has_slices) * 40_000_000;
+                fleet.remove_index(node, byte_count, Duration::from_secs(20));
+            }
+            let mut request = build_search_request("*", Some(100));
+            request.options.analysis = Some(Analysis::Patterns {
+                new_since: None,
+                includes_possible: false,
+            });
+            request.options.timeout = 1_000 * SECOND;
+            if has_revisions {
+                request = with_revisions(request);
+            }
+            let client = fleet.create_client("alice", [0]);
+            let exact = read_final_revision(client.run(request.clone())).await;
+            assert_eq!(exact.summary.status, Status::Complete);
+            for share in [0.6, 0.75, 0.9] {
+                let timeout = exact.elapsed.mul_f64(share);
+                request.options.timeout = timeout.as_micros() as i64;
+                let rough = read_final_revision(client.run(request.clone())).await;
+                let case = (has_revisions, has_slices, timeout);
+                assert_eq!(rough.list_losses(), [], "{case:?}");
+                assert_eq!(
+                    rough.summary.count.total, exact.summary.count.total,
+                    "{case:?}"
+                );
+                assert_eq!(rough.summary.status, Status::Truncated, "{case:?}");
+                assert!(rough.elapsed < timeout + Duration::from_secs(2), "{case:?}");
+            }
+        });
+    }
 }
 
 #[test]

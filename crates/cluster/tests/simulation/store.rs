@@ -2,7 +2,7 @@
 
 use crate::runtime::START_TIME;
 use insitu_model::aggregate::{Aggregate, AggregateSpec, GroupBy};
-use insitu_model::causes::templates::Templates;
+use insitu_model::causes::templates::{RoughTemplates, Templates};
 use insitu_model::late_lines::LateLines;
 use insitu_model::links::*;
 use insitu_model::record::{ContentFields, EventId, Line, LineKey};
@@ -413,8 +413,20 @@ impl Snapshot for StoreSnapshot {
             .collect()
     }
 
-    fn count_templates(&self, _: &Filter, _: Window) -> Templates {
-        unreachable!("simulated events have no messages")
+    /// Simulated events have no messages, so only their total is counted.
+    fn count_templates(&self, filter: &Filter, window: Window) -> Templates {
+        Templates {
+            total: self.list_keys(filter, window).count() as u64,
+            ..Templates::default()
+        }
+    }
+
+    fn count_rough_templates(&self, filter: &Filter, window: Window) -> RoughTemplates {
+        RoughTemplates {
+            templates: self.count_templates(filter, window),
+            is_provisional: true,
+            ..RoughTemplates::default()
+        }
     }
 
     fn visit_sample(

@@ -7,6 +7,7 @@ use crate::engine::pass::Pass;
 use crate::operators::count_templates::CountTemplates;
 use insitu_model::causes::templates::{TemplateRow, TemplateStats};
 use insitu_model::coverage::{Coverage, GapReason, NodeCoverage};
+use insitu_protocol::Loss;
 use insitu_protocol::runtime::{JobKind, run_blocking};
 use insitu_query::Micros;
 use insitu_query::time::Window;
@@ -22,8 +23,14 @@ pub(super) async fn list_templates(
     new_since: Option<Micros>,
     includes_possible: bool,
 ) {
-    let is_rough = !pass.calls.needs_exact_templates && pass.context.plan.scopes.len() > 1;
+    let is_rough = pass.calls.recounted_nodes.is_none() && pass.context.plan.scopes.len() > 1;
     let output = pass.scan(CountTemplates { is_rough }).await.output;
+    if is_recount_overdue(pass) {
+        pass.calls.recounted_nodes = None;
+        pass.aggregate_memory.release_reservation();
+        // The executor then repeats the pass.
+        return pass.aggregate_memory.mark_exhausted();
+    }
     let (mut pending_nodes, live_nodes) = (
         pass.manifest.list_pending_nodes(),
         pass.manifest.list_live_nodes(),
@@ -35,7 +42,8 @@ pub(super) async fn list_templates(
         && pending_nodes.len() * NODES_PER_PENDING_NODE <= live_nodes.len()
         && !pass.context.is_due()
     {
-        pass.calls.needs_exact_templates = true;
+        let is_finished = |node: &_| !pending_nodes.contains(node);
+        pass.calls.recounted_nodes = Some(live_nodes.into_iter().filter(is_finished).collect());
         // The executor then repeats the pass.
         pass.aggregate_memory.mark_exhausted();
     }
@@ -65,9 +73,12 @@ pub(super) async fn list_templates(
     // A row merges any number of variants, so `count_error` is no bound for it.
     if count_error > 0 {
         let dropped_count = total.saturating_sub(ranked.iter().map(|(_, stats)| stats.count).sum());
-        let loss = format!(
-            "{dropped_count} events of rare ones are left out, and any count may be too low"
-        );
+        let loss = match dropped_count {
+            0 => "similar ones were merged early, so any count may be too low".to_owned(),
+            _ => format!(
+                "{dropped_count} events of rare ones are left out, and any count may be too low"
+            ),
+        };
         match is_unfinished {
             true => pass
                 .summary
@@ -137,6 +148,23 @@ pub(super) async fn list_templates(
         let rows = page.iter().map(|entry| (build_row(entry), &entry.1.newest));
         emit_with_examples(pass, rows.collect()).await;
     }
+}
+
+/// Whether the query is due, and the exact count lacks memory, or covers less of a responsive node than the rough one.
+fn is_recount_overdue(pass: &Pass<'_>) -> bool {
+    let Some(nodes) = (pass.calls.recounted_nodes.as_ref()).filter(|_| pass.context.is_due())
+    else {
+        return false;
+    };
+    let losses = pass.manifest.list_losses();
+    let is_unfinished = |&node: &_| {
+        let is_late = |loss: &Loss| {
+            loss.node == node && matches!(loss.reason, GapReason::Pending | GapReason::Deadline)
+        };
+        (pass.manifest.get_frontier(node).is_some() || losses.iter().any(is_late))
+            && pass.calls.nodes.get_health(node) < Health::Silent
+    };
+    pass.aggregate_memory.is_exhausted() || nodes.iter().any(is_unfinished)
 }
 
 fn describe_node(node: &NodeCoverage) -> String {
