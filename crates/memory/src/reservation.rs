@@ -1,6 +1,7 @@
 //! A part of a pool, held until it is dropped.
 
 use crate::budget::Budget;
+use crate::pool::Account;
 use std::collections::btree_map::Entry;
 
 /// A part of a [`Budget`], until it is dropped.
@@ -39,14 +40,22 @@ impl Reservation {
         &self.budget
     }
 
-    /// Names the query for [`Budget::is_blocking`]. The reservation has no holder yet.
+    /// Names the query for [`Budget::is_blocking`].
     pub fn assign_holder(mut self, holder_id: u64) -> Reservation {
-        let mut state = self.budget.pool.state.lock();
-        let holders = &mut state.accounts[self.budget.index].holders;
-        *holders.entry(holder_id).or_default() += 1;
-        drop(state);
-        self.holder = Some(holder_id);
+        self.set_holder(Some(holder_id));
         self
+    }
+
+    /// Replaces or removes the holder of [`Self::assign_holder`].
+    pub fn set_holder(&mut self, holder_id: Option<u64>) {
+        let previous_id = std::mem::replace(&mut self.holder, holder_id);
+        if previous_id != holder_id {
+            let account = &mut self.budget.pool.state.lock().accounts[self.budget.index];
+            remove_holder(account, previous_id);
+            if let Some(id) = holder_id {
+                *account.holders.entry(id).or_default() += 1;
+            }
+        }
     }
 
     /// Tells the threads in [`Budget::reserve_blocking`] that the holder advances.
@@ -107,14 +116,18 @@ impl Drop for Reservation {
         account.reserved -= self.amount;
         account.progress += 1;
         account.excess_count -= usize::from(self.is_excess);
-        if let Some(holder) = self.holder
-            && let Entry::Occupied(mut entry) = account.holders.entry(holder)
-        {
-            *entry.get_mut() -= 1;
-            if *entry.get() == 0 {
-                entry.remove();
-            }
-        }
+        remove_holder(account, self.holder);
         pool.serve_waiters(state);
+    }
+}
+
+fn remove_holder(account: &mut Account, holder_id: Option<u64>) {
+    if let Some(id) = holder_id
+        && let Entry::Occupied(mut entry) = account.holders.entry(id)
+    {
+        *entry.get_mut() -= 1;
+        if *entry.get() == 0 {
+            entry.remove();
+        }
     }
 }

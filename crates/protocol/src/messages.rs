@@ -39,6 +39,8 @@ pub enum Hello {
         nodes: Vec<NodeIndex>,
         /// A receiver without a session of this query answers with a [`ToCaller::Refusal`]. Release 0.4.0 ignores it.
         query_id: Option<u64>,
+        /// The receiver coordinates this query, and another waits for its memory on the sender. Release 0.4.0 ignores it.
+        blocking_query_id: Option<u64>,
     },
     /// A [`crate::registry::RegistryRequest`].
     Registry(Bytes),
@@ -61,7 +63,8 @@ tag_enum!(Hello {
     4: RouteCheck {
         1: forward_to,
         2: nodes,
-        3: query_id
+        3: query_id,
+        4: blocking_query_id
     },
     5: Registry(value),
     20: Lease,

@@ -380,6 +380,12 @@ impl<'a> Pass<'a> {
         });
     }
 
+    /// Like [`Pass::truncate_for`], if `reason` has decided the covered range. It replaces any earlier reason.
+    pub fn truncate_range_for(&mut self, reason: GapReason) {
+        self.summary.truncation = None;
+        self.truncate_for(reason);
+    }
+
     pub fn truncate(&mut self, reason: impl Into<String>) {
         self.summary.truncation.get_or_insert(reason.into());
     }

@@ -4,14 +4,16 @@ use super::link_state::{
     BYTES_PER_ID, LinkMemory, MAX_NODE_IDS, ReservedIds, UNCHARGED_ID_COUNT, get_charged_bytes,
 };
 use super::{Leaf, NodeCall, SelectionKey};
+use futures::future::join_all;
 use insitu_join::links::{KeylessCollector, LinkGraph, SortedIds};
 use insitu_memory::{Purpose, Reservation};
 use insitu_model::coverage::GapReason;
-use insitu_protocol::runtime::to_duration;
+use insitu_protocol::runtime::{run_with, to_duration};
+use insitu_protocol::{Hello, ToCaller};
 use parking_lot::Mutex;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// The most that a read of all pairs of a window takes.
 const LINK_SCAN_BYTES: u64 = 45_000_000;
@@ -22,6 +24,9 @@ const MAX_AWAITED_PERCENT: u64 = 88;
 /// Without a coordinator that orders the waits, two queries may each hold the memory of a node that the other waits for.
 /// So a wait ends after the timeout divided by this.
 const UNORDERED_WAITS_PER_TIMEOUT: u32 = 4;
+const BLOCKING_REPORT_PERIOD: Duration = Duration::from_millis(500);
+/// A silent coordinator delays the next reports to the others by this much.
+const BLOCKING_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The limit on the IDs of `tuple_count` tuples. An event with several IDs may have been counted as one tuple.
 fn get_max_id_count(tuple_count: u64) -> usize {
@@ -88,8 +93,38 @@ impl NodeCall {
             .min(budget.get_capacity() / 100 * MAX_AWAITED_PERCENT);
         if byte_count > 0 {
             let reserve = budget.reserve_in_order(self.session.get_rank(), byte_count);
+            let reserve = run_with(reserve, self.report_blocking_queries());
             let reservation = timeout(max_wait, reserve).await.ok().and_then(Result::ok);
             *self.session.leaf.links.awaited_memory.lock() = reservation;
+        }
+    }
+
+    /// Keeps telling the coordinators of the queries with link memory on this node that another query waits for it.
+    /// Only a coordinator knows whether its client has stopped reading.
+    async fn report_blocking_queries(&self) {
+        let resources = &self.session.resources;
+        let budget = resources.get_budget(Purpose::Links);
+        loop {
+            sleep(BLOCKING_REPORT_PERIOD).await;
+            let sessions = self.session.sessions.list_sessions().into_iter();
+            let holders =
+                sessions.filter(|it| it.interrupt.is_none() && budget.is_blocking(it.query.id));
+            let send_reports = holders.map(|holder| {
+                let (inventory, query_id) = (holder.inventory.clone(), holder.query.id);
+                let coordinator = holder.start.parameters.coordinator;
+                async move {
+                    let mut wire = resources.open_wire(&inventory, coordinator).await.ok()?;
+                    let report = Hello::RouteCheck {
+                        forward_to: None,
+                        nodes: Vec::new(),
+                        query_id: None,
+                        blocking_query_id: Some(query_id),
+                    };
+                    wire.writer.send(&report).await.ok()?;
+                    wire.reader.receive::<ToCaller>().await.ok()
+                }
+            });
+            _ = timeout(BLOCKING_REPORT_TIMEOUT, join_all(send_reports)).await;
         }
     }
 
@@ -114,6 +149,7 @@ impl Leaf {
                 .get_budget(Purpose::Links)
                 .create_empty_reservation(),
             byte_count: 0,
+            query_id: self.query_id,
         }
     }
 
@@ -131,6 +167,7 @@ impl Leaf {
         if let Some(spare) = self.links.spare_memory.lock().take() {
             memory.byte_count += spare.get_amount() as usize;
             memory.reservation.merge(spare);
+            memory.update_holder();
         }
     }
 
@@ -158,10 +195,12 @@ impl Leaf {
         let tuples = collector.into_inner().finish();
         let id_count = tuples.ids.as_ref().map_or(0, |_| tuples.id_count as usize);
         let id_bytes = id_count * SortedIds::BYTES_PER_ID;
-        let memory = LinkMemory {
+        let mut memory = LinkMemory {
             reservation: (link_memory.reservation).split_off(get_charged_bytes(id_bytes)),
             byte_count: id_bytes,
+            query_id: self.query_id,
         };
+        memory.update_holder();
         link_memory.try_resize(id_count * LinkGraph::MAX_BYTES_PER_LINK);
         ReservedIds {
             tuples,

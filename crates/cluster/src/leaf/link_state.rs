@@ -87,6 +87,7 @@ pub(super) struct ReservedGraph {
 pub(super) struct LinkMemory {
     pub(super) reservation: Reservation,
     pub(super) byte_count: usize,
+    pub(super) query_id: u64,
 }
 
 /// The tuples without the key of one selection.
@@ -112,7 +113,14 @@ impl LinkMemory {
         if is_resized {
             self.byte_count = byte_count;
         }
+        self.update_holder();
         is_resized
+    }
+
+    /// Call after each change of the reservation. A query that is charged nothing blocks no other.
+    pub fn update_holder(&mut self) {
+        let is_charged = self.reservation.get_amount() > 0;
+        (self.reservation).set_holder(is_charged.then_some(self.query_id));
     }
 
     pub fn get_size_bytes(&self) -> usize {

@@ -91,6 +91,7 @@ use std::sync::{Arc, OnceLock, Weak};
 pub(crate) struct Leaf {
     resources: Arc<Resources>,
     start: Start,
+    query_id: u64,
     pub node: NodeIndex,
     pub request: Request,
     resume: Option<Box<Resume>>,
@@ -173,6 +174,7 @@ impl Leaf {
             start,
             node,
             request: query.request.clone(),
+            query_id: query.id,
             resume: query.resume.clone(),
             file_owners: query.sharing.owners.clone(),
             line_format: insitu_protocol::timelines::LineFormat::choose_for(query),

@@ -2,16 +2,18 @@
 
 use crate::config::Limits;
 use insitu_memory::{Budget, MemoryPool, Purpose, Rank};
-use insitu_protocol::runtime::run_with;
+use insitu_protocol::runtime::{run_until, run_with};
 use insitu_protocol::timeouts::MAX_POLL_PERIOD;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::watch;
+use tokio::sync::{broadcast, watch};
 
 /// Hedges on a busy node can ask for hundreds of such scans, each with its own thread and buffers.
 const MAX_PARTITION_SCANS: u64 = 4;
 /// A query whose client does not read holds a page of results that is not reserved.
 const MAX_PAUSED_CLIENTS: u64 = 8;
+/// A node repeats its report while it has a waiter, so one that overflows this queue is only delayed.
+const MAX_QUEUED_WAITER_REPORTS: usize = 64;
 const WAITING_SCANS_PER_QUERY: usize = 4;
 /// A call of a completion returns its permit after this long, so one that waits for the disk, for memory or for other
 /// nodes blocks no other.
@@ -32,6 +34,8 @@ pub(crate) struct Admission {
     pub span_reads: Budget,
     /// One unit for each query that this node coordinates, and keeps although its client does not read.
     paused_clients: Budget,
+    /// The arguments of [`Admission::report_remote_waiter`].
+    blocking_query_ids: broadcast::Sender<u64>,
     /// One unit for each call that [`Admission::run_completion_call`] has just started.
     completion_calls: Budget,
     /// The number of [`UrgentQuery`] guards.
@@ -57,6 +61,7 @@ impl Admission {
             span_pages: Budget::create_semaphore(0, 0),
             span_reads: Budget::create_semaphore(0, 0),
             paused_clients: Budget::create_semaphore(MAX_PAUSED_CLIENTS, 0),
+            blocking_query_ids: broadcast::Sender::new(MAX_QUEUED_WAITER_REPORTS),
             completion_calls: Budget::create_semaphore(0, 0),
             urgent_count: watch::Sender::default(),
             memory,
@@ -107,11 +112,18 @@ impl Admission {
     /// Returns once the query `query_id`, whose client does not read, must end. That client can resume it later.
     pub async fn keep_paused_query(&self, query_id: u64) {
         if let Some(_permit) = self.paused_clients.try_reserve(1) {
-            self.wait_until_blocking(query_id).await;
+            let mut ids = self.blocking_query_ids.subscribe();
+            let wait_for_report = async { while ids.recv().await != Ok(query_id) {} };
+            run_until(self.wait_until_blocking(query_id), wait_for_report).await;
         }
     }
 
-    /// Returns once another query waits for memory that the query `query_id` holds.
+    /// Ends the query `query_id` if it is paused, since a query on another node waits for memory that it holds there.
+    pub fn report_remote_waiter(&self, query_id: u64) {
+        self.blocking_query_ids.send(query_id).ok();
+    }
+
+    /// Returns once another query waits for memory that the query `query_id` holds on this node.
     pub async fn wait_until_blocking(&self, query_id: u64) {
         let purposes = [Purpose::Join, Purpose::Links, Purpose::Merge];
         let budgets = purposes.map(|purpose| self.memory.get_budget(purpose));

@@ -170,9 +170,15 @@ async fn serve_channel(agent: Agent, Incoming { peer, channel }: Incoming) {
         (
             Peer::Node(_),
             Ok(Hello::RouteCheck {
-                forward_to, nodes, ..
+                forward_to,
+                nodes,
+                blocking_query_id,
+                ..
             }),
         ) => {
+            if let Some(query_id) = blocking_query_id {
+                resources.admission.report_remote_waiter(query_id);
+            }
             route_checks::answer_route_check(resources, forward_to, nodes, wire).await;
         }
         (

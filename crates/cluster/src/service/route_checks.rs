@@ -50,6 +50,7 @@ impl RouteChecker for Resources {
                 forward_to: None,
                 nodes,
                 query_id: None,
+                blocking_query_id: None,
             };
             wire.writer.send(&check).await.ok()?;
             Some(wire)
@@ -87,6 +88,7 @@ pub(super) async fn has_query_ended(
         forward_to: None,
         nodes: Vec::new(),
         query_id: Some(query_id),
+        blocking_query_id: None,
     };
     wire.writer.send(&check).await.is_ok()
         && matches!(wire.reader.receive().await, Ok(ToCaller::Refusal(_)))
@@ -101,6 +103,7 @@ async fn send_route_check(resources: &Resources, route: Route) -> Result<(), Gap
         forward_to: route.forwarder.map(|_| route.node),
         nodes: Vec::new(),
         query_id: None,
+        blocking_query_id: None,
     };
     wire.writer.send(&check).await?;
     wire.reader.receive::<ToCaller>().await?;

@@ -158,6 +158,32 @@ fn candidates_past_the_budget_move_the_start_of_the_window() {
     });
 }
 
+#[test]
+fn timeout_that_shortens_the_range_of_the_budget_is_the_reason() {
+    const MAX_TRACE_COUNT: u64 = 3_000;
+    simulate(async {
+        let limits = Limits {
+            max_span_traces: MAX_TRACE_COUNT,
+            ..Limits::default()
+        };
+        let events = crate::link_memory::list_events(&[("ok", 0..4_000)]);
+        let fleet = Fleet::new(1, events, limits).start_agents().await;
+        fleet.slow_down_scans(0, std::time::Duration::from_millis(400));
+        let mut request = build_traces_request("{ok}");
+        request.options.sorts_by_duration = true;
+        let mut shortened_count = 0;
+        for step in 1..9 {
+            request.options.timeout = step * 300_000;
+            let summary = fleet.run_query(0, &request).await.summary;
+            if (1..MAX_TRACE_COUNT).contains(&summary.count.total) {
+                assert_eq!(summary.reason.unwrap(), "the query reached its timeout");
+                shortened_count += 1;
+            }
+        }
+        assert!(shortened_count > 0);
+    });
+}
+
 /// A result in another order has the traces of the default one, or says that it may not.
 pub fn check_order(fleet: &Fleet, request: &Request, answer: &Answer) {
     let (options, traces) = (&request.options, list_traces(answer));

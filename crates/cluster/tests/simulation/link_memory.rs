@@ -53,6 +53,37 @@ fn queries_that_each_need_most_of_the_link_memory_take_turns() {
     }
 }
 
+/// The export's coordinator is the proxy, or another node.
+#[test]
+fn paused_export_gives_its_link_memory_to_another_query_and_continues() {
+    for coordinator in [0, 1] {
+        simulate(async {
+            let logs = [
+                ("proxied", 0..30_000),
+                ("routed", 0..15_000),
+                ("routed", 15_000..30_000),
+            ];
+            let fleet = &start_limited_fleet(1, list_events(&logs), 3 << 20).await;
+            let mut request = build_traces_request("{proxied}");
+            request.options.plan.owner_count = Some(16);
+            request.options.plan.semi_join = Some(SemiJoin::Off);
+            request.options.limit = None;
+            request.options.timeout = 60_000 * MILLISECOND;
+            let export = (fleet.create_client("alice", [coordinator])).run(request.clone());
+            sleep(Duration::from_secs(10)).await;
+            request.options.limit = Some(0);
+            request.options.timeout = 20_000 * MILLISECOND;
+            let count = fleet.run_query(1, &request).await;
+            let export = read_answer(export).await.unwrap();
+            for summary in [&count.summary, &export.summary] {
+                assert_eq!(summary.status, Status::Complete, "{:?}", summary.reason);
+                assert_eq!(summary.count.total, 30_000);
+            }
+            assert_eq!(export.summary.returned, 30_000);
+        });
+    }
+}
+
 /// Each node logs its word for the traces of its range.
 pub fn list_events(logs: &[(&'static str, Range<u32>)]) -> Vec<Vec<Event>> {
     let list_node_events = |(word, traces): &(&'static str, Range<u32>)| {

@@ -94,9 +94,7 @@ impl Attempt {
     fn accept(self, pass: &mut Pass<'_>, limit: Option<GapReason>) -> RangeJoin {
         self.state.restore(pass);
         if let Some(reason) = limit.filter(|_| !pass.manifest.is_whole_window_searched()) {
-            // The reason for the range precedes any other.
-            pass.summary.truncation = None;
-            pass.truncate_for(reason);
+            pass.truncate_range_for(reason);
         }
         self.joined
     }

@@ -169,7 +169,7 @@ async fn decide_candidates(
                 state.restore(pass);
                 pass.manifest.freeze_certainty();
                 pass.manifest.move_since(first.match_time + 1);
-                pass.truncate_for(reason);
+                pass.truncate_range_for(reason);
                 break;
             }
         };

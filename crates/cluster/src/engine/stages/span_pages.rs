@@ -17,6 +17,7 @@ use crate::operators::read_spans::ReadSpans;
 use crate::shared_arguments::{SHARED_ARGUMENT_LEVEL, share_arguments};
 use insitu_join::links::LinkGraph;
 use insitu_join::outlines::{OutlineResults, TraceResult, UndecidedTimes};
+use insitu_memory::Purpose;
 use insitu_model::coverage::GapReason;
 use insitu_protocol::runtime::run_until;
 use insitu_query::Micros;
@@ -24,7 +25,7 @@ use tokio::time::Instant;
 
 /// About 400,000 events.
 const PAGE_BYTES: u64 = 8 << 20;
-/// A page of few traces reserves less: this much for one, and [`FURTHER_TRACE_BYTES`] for each further one.
+/// A page of few traces reserves less: this much for one, and at least [`FURTHER_TRACE_BYTES`] for each further one.
 const FIRST_TRACE_BYTES: u64 = 2 << 20;
 const FURTHER_TRACE_BYTES: u64 = 16 << 10;
 const MAX_PAGE_TRACES: usize = 16_000;
@@ -52,6 +53,8 @@ pub(super) struct SpanPages<'a> {
     /// See [`Page::weight`].
     weight: u64,
     page_length: usize,
+    /// In the last page. It is a lower bound if that page has exceeded its limit.
+    bytes_per_trace: u64,
     /// The traces whose linked IDs are expected to fit a round.
     max_round_length: usize,
     /// See [`ReadSpans::reads_all_evidence`].
@@ -76,6 +79,7 @@ impl<'a> SpanPages<'a> {
             graph,
             weight,
             page_length: FIRST_PAGE_TRACES.div_ceil(pass.get_page_divisor()),
+            bytes_per_trace: 0,
             max_round_length: MAX_ROUND_TRACES,
             reads_all_evidence: false,
             may_skip_lost_nodes: false,
@@ -170,9 +174,9 @@ impl<'a> SpanPages<'a> {
         evaluated.sort_unstable_by_key(|page| page.index);
         let mut results = OutlineResults::default();
         for (traces, page) in pages.iter().zip(evaluated) {
-            let fitting_length =
-                get_page_bytes(pass) / 2 * traces.len() as u64 / page.byte_count.max(1);
-            self.page_length = (fitting_length as usize).clamp(1, MAX_PAGE_TRACES);
+            self.bytes_per_trace = page.byte_count / traces.len() as u64;
+            self.page_length =
+                get_next_page_length(traces.len(), page.byte_count, get_page_bytes(pass));
             match page.results {
                 Some(page) if page.traces.len() == traces.len() => results.append(page),
                 Some(_) => return Err(GapReason::Failed),
@@ -216,10 +220,16 @@ impl<'a> SpanPages<'a> {
         pass: &Pass<'_>,
         traces: &[u64],
     ) -> ReadSpans<IS_AFTER_COUNT> {
-        let further_bytes = FURTHER_TRACE_BYTES * traces.len() as u64;
+        // A page reserves twice its limit, and fails if that exceeds the capacity.
+        let capacity = pass
+            .session
+            .resources
+            .get_budget(Purpose::Join)
+            .get_capacity();
+        let bytes_per_trace = self.bytes_per_trace * u64::from(capacity >= 2 * PAGE_BYTES);
         ReadSpans {
             traces: TraceSet::new(traces.iter().copied(), self.since),
-            max_bytes: (FIRST_TRACE_BYTES + further_bytes).min(get_page_bytes(pass)),
+            max_bytes: get_read_limit(traces.len(), bytes_per_trace, get_page_bytes(pass)),
             reads_all_evidence: self.reads_all_evidence,
         }
     }
@@ -306,12 +316,52 @@ fn get_page_bytes(pass: &Pass<'_>) -> u64 {
     (PAGE_BYTES / pass.get_page_divisor() as u64).max(FIRST_TRACE_BYTES)
 }
 
+/// The traces that fill half of `page_bytes`, after a page of `trace_count` traces with `byte_count` bytes.
+fn get_next_page_length(trace_count: usize, byte_count: u64, page_bytes: u64) -> usize {
+    let length = page_bytes / 2 * trace_count as u64 / byte_count.max(1);
+    (length as usize).clamp(1, MAX_PAGE_TRACES)
+}
+
+/// The [`ReadSpans::max_bytes`] of `trace_count` traces that are expected to take `bytes_per_trace` each.
+fn get_read_limit(trace_count: usize, bytes_per_trace: u64, page_bytes: u64) -> u64 {
+    let further_bytes = match trace_count as u64 {
+        // A trace above `FIRST_TRACE_BYTES` is skipped, so a longer read of it is wasted.
+        1 => FURTHER_TRACE_BYTES,
+        count => {
+            count
+                * bytes_per_trace
+                    .saturating_mul(2)
+                    .clamp(FURTHER_TRACE_BYTES, page_bytes)
+        }
+    };
+    (FIRST_TRACE_BYTES + further_bytes).min(page_bytes)
+}
+
 /// Gives the result an `ambiguous` gap for each of `undecided`.
 pub(super) fn report_undecided_times(pass: &mut Pass<'_>, undecided: Vec<UndecidedTimes>) {
     for entry in undecided {
         if let Some(node) = pass.session.get_nodes().get(entry.node as usize) {
             let file = (node.name.clone(), entry.path);
             (pass.undecided_lines).add_times(entry.doubt, file, entry.times);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn planned_page_fits_its_read_limit() {
+        for page_bytes in [FIRST_TRACE_BYTES, PAGE_BYTES / 2, PAGE_BYTES] {
+            for bytes_per_trace in (100..FIRST_TRACE_BYTES).step_by(997) {
+                let length = get_next_page_length(10, 10 * bytes_per_trace, page_bytes);
+                let limit = get_read_limit(length, bytes_per_trace, page_bytes);
+                assert!(
+                    (length as u64 * bytes_per_trace..=page_bytes).contains(&limit),
+                    "{length} traces of {bytes_per_trace} bytes have a limit of {limit}"
+                );
+            }
         }
     }
 }
