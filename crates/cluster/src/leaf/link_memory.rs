@@ -4,6 +4,7 @@ use super::link_state::{
     BYTES_PER_ID, LinkMemory, MAX_NODE_IDS, ReservedIds, UNCHARGED_ID_COUNT, get_charged_bytes,
 };
 use super::{Leaf, NodeCall, SelectionKey};
+use crate::session::Session;
 use futures::future::join_all;
 use insitu_join::links::{KeylessCollector, LinkGraph, SortedIds};
 use insitu_memory::{Purpose, Reservation};
@@ -31,6 +32,13 @@ const BLOCKING_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The limit on the IDs of `tuple_count` tuples. An event with several IDs may have been counted as one tuple.
 fn get_max_id_count(tuple_count: u64) -> usize {
     MAX_NODE_IDS.min(2 * tuple_count as usize + UNCHARGED_ID_COUNT)
+}
+
+/// Whether another node coordinates the query, and may have to wait for its client. A plain count sends only summaries.
+fn may_pause_remotely(session: &Session) -> bool {
+    let request = session.get_request();
+    session.interrupt.is_none()
+        && (request.options.limit != Some(0) || request.operation.get_aggregate().is_some())
 }
 
 impl NodeCall {
@@ -108,7 +116,7 @@ impl NodeCall {
             sleep(BLOCKING_REPORT_PERIOD).await;
             let sessions = self.session.sessions.list_sessions().into_iter();
             let holders =
-                sessions.filter(|it| it.interrupt.is_none() && budget.is_blocking(it.query.id));
+                sessions.filter(|it| may_pause_remotely(it) && budget.is_blocking(it.query.id));
             let send_reports = holders.map(|holder| {
                 let (inventory, query_id) = (holder.inventory.clone(), holder.query.id);
                 let coordinator = holder.start.parameters.coordinator;
