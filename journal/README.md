@@ -158,6 +158,7 @@ The history behind the code: each problem, the options with their numbers, and w
 - [The wire format](design/wire-format.md)
 - [Substrings, and plain words among IDs](design/word-parts.md)
 - [Reading a log without delaying its writer](design/writer-locks.md)
+- [The check of three assumptions about recoveries and durations](design/check-of-three-assumptions.md)
 - [The check of the two assumptions about durations](design/check-of-two-assumptions.md)
 - [Lines that are dated at a request's start (bugs 1734, 1735, 1941)](design/lines-dated-at-a-start.md)
 - [Review of changed tests](design/review-of-changed-tests.md)

@@ -15,8 +15,9 @@
 **Two readings.** Otherwise the second logger's record has the bytes of the first's with a payload `time`, which is bug 603 and needs only one logger. No rule can date both,
 so the event is undecided: see [choice-of-a-time.md](../design/choice-of-a-time.md).
 
-## A second logger in a busy log
+## A second logger in a busy log: tried and undone
 
-A record is now undecided if its time is over a minute from the previous event, while another field with a logger's name is at most 10 s after that, and the file's first records have only the first field.
-The event keeps its reading, since a pause with a payload of the previous record's time has the same bytes. In a quiet log only the next record shows which time fits, and the reader does not look ahead: that part stays open.
-Tests: `time_that_leaves_a_busy_log_is_undecided_if_another_field_fits`, the script, and `known_issue_1310_…`.
+A record was undecided if its time was over a minute from the previous event, while another field with a logger's name was at most 10 s after that, and the file's first records had only the first field.
+That marked the script's records. But a consumer that pauses and then logs its backlog's times has the same bytes, and so has a job that logs its start when it ends.
+The first backdated a later `panic:` without a mark ([bug 2792](bug-2792-payload-time-backdates-panic.md)), and the second made healthy results `partial` ([bug 2793](bug-2793-job-start-makes-result-partial.md)). Both are more usual than a second logger, so the rule was undone.
+Only later records show which time fits, and the reader does not look ahead. The bug is open, and `recorded/payload_time_dates_second_logger.py` is expected to fail.

@@ -1,8 +1,7 @@
-# Bug 2348: a follower kept the gap of a burst that journald had accepted
+# Bug 2348: a follower keeps the gap of a burst that journald has accepted
 
 - **Found by** the independent test of times and lost logs, run by a model.
 - **Symptom.** A search was `complete`, and a follower of the same logs ended `partial`.
-- **Cause.** The client kept each `unreadable` gap that starts inside the window, although the unit's next message refutes that of the rate limit.
-- **Fix.** While its interval lasts, such a gap is dropped if a whole poll lacks it and reports no deleted or unreadable log at that time. A poll that has it after the interval makes it permanent.
-- **Cost.** The client recognises the gap by the words of its detail, which needs no new message. The notice is still sent while the gap stands.
-- **Tests.** The script, and `refuted_suppression_gap_ends_unless_its_file_is_lost`.
+- **Cause.** The client keeps each `unreadable` gap that starts inside the window, although the unit's next message refutes that of the rate limit.
+- **Tried and undone.** While its interval lasted, such a gap was dropped if a whole poll lacked it and reported no deleted or unreadable log at that time. A poll also lacks it if a restarted agent judges the burst by a raised limit, so a real loss ended `complete` ([bug 2797](bug-2797-follower-drops-real-loss.md)). A needless gap is the lesser fault. A fix needs the agent to state the refutation.
+- **Status.** Open. `sources/follower_keeps_refuted_suppression_gap.py` is expected to fail.

@@ -28,7 +28,7 @@ west needs the last line to be dated, and either UTC's offset or a file that the
 **Cost.** Instructions per line on the first 1.5 MB of 15 sample files, by callgrind: +0.8% on average, from -0.4% to +2.8%, which is about 30 instructions in a busy log. Keeping the
 state of the repeated hour in each event's record of its time cost +1.3%, so only the review writes it now.
 
-**What is left.** A payload's time within an hour of the previous event, if its logger is not in the first 8 KiB and its own time is over 10 s after that event. A file's first record, if its own time has a weak name such as
+**What is left.** A payload's time within an hour of the previous event, if its logger is not in the first 8 KiB. A file's first record, if its own time has a weak name such as
 `date` and a payload has a usual one. A date at the start of a message, or after one word, in a file without timestamps.
 
 **Tests.** `time_choices` and the gate's pairs of times in crates/formats, and `a_log_in_another_zone_than_the_hosts_is_a_gap`.

@@ -18,7 +18,7 @@ exception or `Traceback` then starts an event.
 | A remote traceback in an exception's message (bugs 2324 and 2325) | The record's prefix with the same time, or a stem of `REMOTE_STEMS` |
 | Jenkins's `Also:` | Its frames have two tabs, and end nothing |
 | `logger.warning(f"…{format_exc()}", exc_info=True)` | The first traceback starts on the record's first line |
-| A record that lists its attempts' exceptions | Their number in the record, and else nothing (bug 2233). A printed stack trace after a logged one has the same form. Joining both would count any number of printed exceptions as one again |
+| A record that lists its attempts' exceptions | Nothing (bug 2233). A printed stack trace after a logged one has the same form. Joining both would count any number of printed exceptions as one again |
 | Go's `main.handleError`, which looks like an exception | Go's frames end nothing |
 
 ## The start

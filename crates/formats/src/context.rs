@@ -3,7 +3,6 @@
 use crate::fields::name_table::NameTable;
 use crate::fields::prevalent::{NameCounts, PrevalentNames};
 use crate::fields::record::Record;
-use crate::framing::continuation::is_structured;
 use crate::framing::envelope::Envelope;
 use crate::framing::line::decode_text;
 use crate::framing::message_lines::SampledLoggers;
@@ -59,8 +58,6 @@ pub(crate) struct FileLayout {
     pub is_utc: bool,
     /// What the file's header lines name, the last first.
     pub columns: Vec<Columns>,
-    /// A row of names precedes the file's first record, so it is a table and no text log that prints one.
-    pub starts_with_header_row: bool,
     pub header_rules: HeaderRules,
     /// Most text lines end in a pair that names a service, so the logger writes it.
     pub has_service_in_message: bool,
@@ -197,16 +194,6 @@ impl FileLayout {
                 .take(MAX_BANNER_LINES + 1)
                 .find_map(|line| Columns::parse_header_row(line)),
         );
-        let is_record = |line: &[u8]| {
-            let header = Header::parse(line, HeaderRules::default());
-            is_structured(line) || header.is_time_leading || header.is_level_leading
-        };
-        let mut first_lines =
-            (head.split(|&byte| byte == b'\n').map(decode_line)).take(MAX_BANNER_LINES + 1);
-        layout.starts_with_header_row = first_lines
-            .find(|line| Columns::parse_header_row(line).is_some() || is_record(line))
-            .and_then(Columns::parse_header_row)
-            .is_some();
         let count_times = |has_late_times| {
             let rules = HeaderRules {
                 has_late_times,

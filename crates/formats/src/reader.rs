@@ -80,15 +80,6 @@ impl EventReader {
         }
     }
 
-    #[inline]
-    fn is_header_row(&self, bytes: &[u8], frame: &Frame) -> bool {
-        let layout = &self.format.context.layout;
-        layout.starts_with_header_row
-            && (layout.columns.first()).is_some_and(|columns| {
-                columns.is_own_header_row(trim_line(&bytes[frame.range.start..frame.text_end]))
-            })
-    }
-
     /// Takes the columns that the last line of `text` names, if it is a header. The file has columns.
     #[cold]
     fn read_header(&mut self, text: &[u8]) {
@@ -102,7 +93,7 @@ impl EventReader {
 
     /// Visits the events of each whole frame in `bytes`, which starts at a frame, and returns the length of
     /// those frames. Unless `is_end`, a last frame that more bytes could extend is left unread. Bytes that
-    /// belong to no event (blank lines, NUL holes, header rows) lie between frames. `Break` stops after the current frame.
+    /// belong to no event (blank lines, NUL holes) lie between frames. `Break` stops after the current frame.
     ///
     /// If `bytes` is longer than [`crate::limits::MAX_FRAME_BYTES`], the result is not 0.
     pub fn read(
@@ -188,9 +179,7 @@ impl EventReader {
                     self.clock.state.cut_time = self.clock.state.get_time();
                 }
             } else if framer.pieces.is_empty() {
-                if !self.is_header_row(bytes, &frame) {
-                    self.read_lines(bytes, &frame, &mut visit);
-                }
+                self.read_lines(bytes, &frame, &mut visit);
                 if !self.format.context.layout.columns.is_empty() {
                     self.read_header(&bytes[frame.range.start..frame.text_end]);
                 }

@@ -45,17 +45,7 @@ pub(crate) fn derive_service(stream_path: &Path) -> String {
     static CUT_SUFFIX: LazyLock<Regex> =
         LazyLock::new(|| compile_regex(&format!("(?:-{RANDOM}{{0,10}})?{RANDOM}{{5}}$")));
 
-    // A static pod has a hash in place of a UID, and its name ends in that of its Node.
-    static STATIC_POD: LazyLock<Regex> =
-        LazyLock::new(|| compile_regex(r"_[0-9a-f]{32}/([^/]+)/\d+\.log$"));
-    static TABLE_EXTENSION: LazyLock<Regex> = LazyLock::new(|| compile_regex(r"\.(?i:csv|tsv)$"));
-
     if let Some(pod) = find_pod_name(stream_path) {
-        if let Some(captures) = STATIC_POD.captures(&stream_path.to_string_lossy())
-            && (pod.strip_prefix(&captures[1])).is_some_and(|rest| rest.starts_with('-'))
-        {
-            return captures[1].to_owned();
-        }
         let suffix = if DEPLOYMENT_SUFFIX.is_match(pod) {
             &DEPLOYMENT_SUFFIX
         } else if pod.len() == MAX_POD_NAME_LENGTH && CUT_SUFFIX.is_match(pod) {
@@ -71,9 +61,7 @@ pub(crate) fn derive_service(stream_path: &Path) -> String {
     let stem = strip_log_extension(&name)
         .unwrap_or(&name)
         .to_string_lossy();
-    DEPLOYMENT_SUFFIX
-        .replace(&TABLE_EXTENSION.replace(&stem, ""), "")
-        .into_owned()
+    DEPLOYMENT_SUFFIX.replace(&stem, "").into_owned()
 }
 
 impl Stream {
@@ -133,16 +121,6 @@ mod tests {
                 "kube-proxy",
             ),
             (&container_link, "cart"),
-            ("/logs/jobs.csv", "jobs"),
-            ("/logs/jobs.TSV", "jobs"),
-            (
-                "/pods/kube-system_etcd-control-a_41466c4731743438f375de175051e2c2/etcd/0.log",
-                "etcd",
-            ),
-            (
-                "/pods/shop_cart-api-0_41466c47-3174-3438-f375-de175051e2c2/cart/0.log",
-                "cart-api",
-            ),
         ] {
             assert_eq!(derive_service(path.as_ref()), expected);
         }

@@ -24,8 +24,6 @@ struct NodeState {
     ranges: Vec<Window>,
     /// See [`is_permanent`].
     permanent_gaps: Vec<Gap>,
-    /// Those of the last received poll. See [`is_refutable`].
-    refutable_gaps: Vec<Gap>,
     /// The files that the last poll could not read whole.
     unread_paths: Vec<String>,
     has_returned_line: bool,
@@ -67,14 +65,6 @@ fn is_permanent(gap: &Gap, window: Window) -> bool {
     }
 }
 
-/// Whether `gap` is of messages that journald may be dropping at `poll_time`. Each poll reports it, unless a next message of the
-/// unit shows that journald has dropped none.
-fn is_refutable(gap: &Gap, poll_time: Micros) -> bool {
-    gap.reason == GapReason::Unreadable
-        && gap.window.until >= poll_time
-        && (gap.detail.as_ref()).is_some_and(|it| it.contains("has reached journald's rate limit"))
-}
-
 /// Returns whether `gaps` had none with the reason and the path of `gap`.
 fn merge_gap(gaps: &mut Vec<Gap>, gap: Gap) -> bool {
     let known = gaps
@@ -90,14 +80,6 @@ fn merge_gap(gaps: &mut Vec<Gap>, gap: Gap) -> bool {
             true
         }
     }
-}
-
-fn describe_gap(node: &str, gap: &Gap) -> String {
-    format!(
-        "on {node}, lines of {} may be missing: {}",
-        gap.path.as_deref().unwrap_or("its logs"),
-        gap.detail.as_deref().unwrap_or("they could not be read")
-    )
 }
 
 impl RunCoverage {
@@ -159,11 +141,6 @@ impl RunCoverage {
                 continue;
             }
             if summary.status <= Status::Partial && has_answered(node) {
-                for gap in state.remove_refuted_gaps(&node.gaps) {
-                    let notice = describe_gap(&node.node, &gap);
-                    self.notices.retain(|known| *known != notice);
-                    self.known_notices.remove(&notice);
-                }
                 has_first_poll |= state.received.replace(poll).is_none();
                 if !node.ranges.is_empty() {
                     state.ranges.clone_from(&node.ranges);
@@ -181,20 +158,21 @@ impl RunCoverage {
             {
                 let path =
                     (gap.path.clone()).filter(|_| state.permanent_gaps.len() < MAX_GAP_COUNT);
-                let gaps = match is_refutable(gap, poll.time) {
-                    true => &mut state.refutable_gaps,
-                    false => &mut state.permanent_gaps,
-                };
                 // The node explains an ambiguous gap itself.
                 if merge_gap(
-                    gaps,
+                    &mut state.permanent_gaps,
                     Gap {
                         path,
                         ..gap.clone()
                     },
                 ) && gap.reason != GapReason::Ambiguous
                 {
-                    notices.push(describe_gap(&node.node, gap));
+                    notices.push(format!(
+                        "on {}, lines of {} may be missing: {}",
+                        node.node,
+                        gap.path.as_deref().unwrap_or("its logs"),
+                        gap.detail.as_deref().unwrap_or("they could not be read")
+                    ));
                 }
             }
         }
@@ -302,18 +280,6 @@ impl RunCoverage {
 }
 
 impl NodeState {
-    /// Returns the refutable gaps that `poll_gaps`, those of a received poll, lack although their file remains.
-    fn remove_refuted_gaps(&mut self, poll_gaps: &[Gap]) -> Vec<Gap> {
-        let is_refuted = |gap: &mut Gap| {
-            !poll_gaps.iter().any(|other| match other.reason {
-                GapReason::Deleted | GapReason::Gone => other.window.overlaps(gap.window),
-                GapReason::BeforeOldestLog | GapReason::Ambiguous => false,
-                _ => other.path == gap.path && other.window.overlaps(gap.window),
-            })
-        };
-        self.refutable_gaps.extract_if(.., is_refuted).collect()
-    }
-
     /// `node` is the coverage of `window` in the last poll, which began at `poll_time`.
     fn amend_coverage(&self, node: &mut NodeCoverage, window: Window, poll_time: Micros) {
         let is_in_result = self.has_returned_line || !self.ranges.is_empty();
@@ -340,43 +306,11 @@ impl NodeState {
                 ..window
             }];
         }
-        for gap in self.permanent_gaps.iter().chain(&self.refutable_gaps) {
+        for gap in &self.permanent_gaps {
             merge_gap(&mut node.gaps, gap.clone());
             if !node.status.is_failed() {
                 (node.status, node.reason) = (NodeStatus::Partial, Some(gap.reason));
             }
         }
-    }
-}
-
-#[test]
-fn refuted_suppression_gap_ends_unless_its_file_is_lost() {
-    let create_gap = |reason, path: &str| Gap {
-        window: Window {
-            since: 10,
-            until: 40,
-        },
-        reason,
-        path: Some(path.into()),
-        round: None,
-        detail: Some("a.service has reached journald's rate limit of 9 messages".into()),
-    };
-    let gap = create_gap(GapReason::Unreadable, "system.journal");
-    assert!(is_refutable(&gap, 20) && !is_refutable(&gap, 41));
-    for (later_gaps, refuted_count) in [
-        (vec![], 1),
-        (
-            vec![create_gap(GapReason::Unreadable, "user-1000.journal")],
-            1,
-        ),
-        (vec![gap.clone()], 0),
-        (vec![create_gap(GapReason::Damaged, "system.journal")], 0),
-        (vec![create_gap(GapReason::Deleted, "system@1.journal")], 0),
-    ] {
-        let mut state = NodeState {
-            refutable_gaps: vec![gap.clone()],
-            ..NodeState::default()
-        };
-        assert_eq!(state.remove_refuted_gaps(&later_gaps).len(), refuted_count);
     }
 }

@@ -5,8 +5,7 @@ use crate::fields::canonical::Canonical;
 use crate::fields::meaning::fold_name;
 use crate::fields::rank::priority;
 use crate::fields::record::{Candidate, Record};
-use crate::tables::equals_any;
-use crate::tables::names::{TRACER_SERVICE_NAMES, TRANSPORT_SERVICE_NAME};
+use crate::tables::names::TRANSPORT_SERVICE_NAME;
 use crate::{Level, Reading, Role};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -60,10 +59,7 @@ impl NameUsages {
                 {
                     (Reading::Level(other.level), "fields.level")
                 }
-                Role::Service
-                    if other.service != record.canonical.service
-                        && !record.has_rpc_service_at(index, supplier_index) =>
-                {
+                Role::Service if other.service != record.canonical.service => {
                     (Reading::Service(other.service), "fields.service")
                 }
                 // The values are equal, and a skeleton keeps the digits of only the rival.
@@ -87,42 +83,6 @@ impl NameUsages {
 }
 
 impl<'a> Record<'a> {
-    /// Whether the field at `index` has the full name of an RPC service, such as `shop.v1.Charges`, and that at
-    /// `tracer_index` has another name that a tracer has added for the process.
-    fn has_rpc_service_at(&self, index: usize, tracer_index: usize) -> bool {
-        let is_rpc_name = |index: usize| {
-            let value = self.fields[index].value;
-            let last_dot = memchr::memrchr(b'.', value);
-            last_dot.is_some_and(|dot| {
-                matches!(
-                    value.split_at(dot),
-                    ([b'a'..=b'z', ..], [b'.', b'A'..=b'Z', ..])
-                )
-            })
-        };
-        is_rpc_name(index)
-            && !is_rpc_name(tracer_index)
-            && equals_any(
-                &fold_name(self.fields[tracer_index].name),
-                &TRACER_SERVICE_NAMES,
-            )
-    }
-
-    /// Makes a tracer's field supply the service in place of the name of an RPC service.
-    #[cold]
-    pub(super) fn prefer_tracer_service(&mut self) {
-        let Some(supplier_index) = self.find_named_supplier(Role::Service) else {
-            return;
-        };
-        let mut rivals = self.list_rivals(Role::Service).into_iter();
-        if let Some((index, _)) =
-            rivals.find(|rival| self.has_rpc_service_at(supplier_index, rival.0))
-        {
-            let meaning = self.names.look_up(self.fields[index].name).meaning;
-            self.replace_supplier(index, meaning);
-        }
-    }
-
     /// The index of the supplier of `role`, if only its name has made it that.
     fn find_named_supplier(&self, role: Role) -> Option<usize> {
         self.get_supplier_index(role).filter(|&index| {

@@ -46,8 +46,6 @@ impl PrevalentNames {
             self.prefer_name(record, role, hash);
             if role == Role::Level {
                 record.compare_level_number();
-            } else {
-                record.prefer_tracer_service();
             }
             if record.format != LineFormat::Otlp
                 && !format.names_role(role)

@@ -197,10 +197,6 @@ pub struct MultilineState {
     trace_phase: TracePhase,
     /// The last traceback started on the first line, so it is part of the message.
     has_traceback_in_message: bool,
-    /// The stack traces that have started after the end of the first.
-    later_trace_count: u8,
-    /// The lines are members only if the last of the stack traces that the first line counts follows.
-    is_in_trace_list: bool,
     /// The previous line is a logger's header and the start of a traceback. It is a record of its own unless the first frame
     /// repeats that header.
     awaits_prefixed_frame: bool,
@@ -680,8 +676,6 @@ impl<'a> Trial<'a> {
             },
             trace_phase: TracePhase::Absent.advance(head),
             has_traceback_in_message: head.ends_with(TRACEBACK.as_bytes()),
-            later_trace_count: 0,
-            is_in_trace_list: false,
             awaits_prefixed_frame: false,
             follows_blank_line: false,
             traceback: PrefixedTraceback::open(head, head, rules),
@@ -736,7 +730,7 @@ impl<'a> Trial<'a> {
         };
         if std::mem::take(&mut state.awaits_prefixed_frame)
             && (state.traceback.clone()).is_some_and(|mut it| !it.is_continued_by(line))
-            || self.starts_own_trace(state, line) && !self.start_listed_trace(state)
+            || self.starts_own_trace(state, line)
         {
             return Membership::Unrelated;
         }
@@ -745,7 +739,7 @@ impl<'a> Trial<'a> {
         if membership == Membership::Member {
             state.awaits_prefixed_frame = !has_traceback
                 && (state.traceback.as_ref()).is_some_and(PrefixedTraceback::may_be_message);
-            if state.awaits_prefixed_frame || state.is_in_trace_list {
+            if state.awaits_prefixed_frame {
                 membership = Membership::Tentative;
             }
         }
@@ -755,22 +749,6 @@ impl<'a> Trial<'a> {
             state.follows_blank_line = line.is_empty();
         }
         membership
-    }
-
-    /// Returns whether the stack trace that `line` starts after a whole one is among those that the event's first line counts.
-    #[cold]
-    fn start_listed_trace(&self, state: &mut MultilineState) -> bool {
-        // The count in an exception's message, as of validation errors, is not that of stack traces.
-        if state.trace_phase == TracePhase::Absent
-            || !state.has_level()
-            || stack_trace::has_exception_name(&state.head)
-        {
-            return false;
-        }
-        let stated_count = trace_extent::find_stated_trace_count(&state.head);
-        state.later_trace_count = state.later_trace_count.saturating_add(1);
-        state.is_in_trace_list = state.later_trace_count < stated_count.saturating_sub(1);
-        state.later_trace_count < stated_count
     }
 
     /// Whether `line` starts a stack trace that is no part of the event: that has a whole one, or can have none.

@@ -8,11 +8,11 @@ use crate::framing::stack_trace::{
     is_numbered_frame, is_trace_line, is_trace_start, mentions_failure,
 };
 use crate::framing::{repeated_header, wrapped};
-use crate::scan::{find_any, is_blank, parse_decimal, skip_while};
+use crate::scan::{find_any, is_blank};
 use crate::tables::records::{
-    CAUSE_PREFIXES, CAUSE_STEMS, GROUP_TRACEBACK, INCIDENT_STEMS, LIST_NOUNS, PARTIAL_COUNT_WORDS,
-    REMOTE_STEMS, REMOTE_TRACEBACK_SUFFIX, START_UP_STEMS, SUPPRESSED_PREFIX, TRACEBACK,
-    TRACEBACK_FRAME, TRACEBACK_QUOTE, XML_LEVEL_TAGS, XML_TIME_TAG,
+    CAUSE_PREFIXES, CAUSE_STEMS, GROUP_TRACEBACK, INCIDENT_STEMS, REMOTE_STEMS,
+    REMOTE_TRACEBACK_SUFFIX, START_UP_STEMS, SUPPRESSED_PREFIX, TRACEBACK, TRACEBACK_FRAME,
+    TRACEBACK_QUOTE, XML_LEVEL_TAGS, XML_TIME_TAG,
 };
 use crate::tables::{equals_any, starts_with_any};
 use crate::text::header::parse_level_line;
@@ -97,23 +97,6 @@ pub fn announces_trace(line: &[u8]) -> bool {
     line.trim_ascii_end().ends_with(b":")
         || mentions_failure(line)
         || has_stem(line, &INCIDENT_STEMS)
-}
-
-/// The number of stack traces that the record `line` may list, as after `2 attempts have failed`. It is 0 without one.
-pub fn find_stated_trace_count(line: &[u8]) -> u8 {
-    const MAX_COUNT: u64 = 32;
-    let line = line.to_ascii_lowercase();
-    let words = line.split(|byte| b" (),".contains(byte));
-    let words = Vec::from_iter(words.filter(|word| !word.is_empty()));
-    let counts = words.array_windows().filter_map(|[before, count, noun]| {
-        let noun = &noun[..skip_while(noun, 0, |byte| byte.is_ascii_alphabetic())];
-        parse_decimal(count).filter(|&count| {
-            count <= MAX_COUNT
-                && equals_any(noun, &LIST_NOUNS)
-                && !equals_any(before, &PARTIAL_COUNT_WORDS)
-        })
-    });
-    counts.max().unwrap_or(0) as u8
 }
 
 impl TracePhase {

@@ -112,15 +112,6 @@ impl Columns {
             }
     }
 
-    /// Whether `line` is a row of names of which these columns have most. Any other may be a line of a cell's text.
-    pub(crate) fn is_own_header_row(&self, line: &[u8]) -> bool {
-        !self.is_directive()
-            && self.parse_next_header(line).is_some_and(|next| {
-                let shared_names = next.names.iter().filter(|(name, _)| self.has_name(name));
-                2 * shared_names.count() > next.names.len().min(self.names.len())
-            })
-    }
-
     fn is_directive(&self) -> bool {
         self.separator == b' '
     }

@@ -70,9 +70,6 @@ pub const OTHER_NAMES: &[NameRow] = &[
     (SpanId, LAST_RESORT, LongId, "transactionid"),
 ];
 
-/// The names under which tracers add the service of the process to each record.
-pub const TRACER_SERVICE_NAMES: [&str; 2] = ["ddservice", "otelservicename"];
-
 /// The name for the service that a transport adds to every record, whatever the logger states.
 pub const TRANSPORT_SERVICE_NAME: &str = "syslogidentifier";
 

@@ -130,10 +130,6 @@ pub const CAUSE_STEMS: [&str; 7] = [
     "traceback",
 ];
 
-/// What follows the number of the stack traces that a record lists, unless one of [`PARTIAL_COUNT_WORDS`] precedes that.
-pub const LIST_NOUNS: [&str; 5] = ["attempts", "causes", "errors", "exceptions", "failures"];
-pub const PARTIAL_COUNT_WORDS: [&str; 2] = ["after", "of"];
-
 /// What starts the event of a record of java.util.logging's `XMLFormatter`, and what encloses its level on a later line.
 pub const XML_TIME_TAG: &str = "<date>";
 pub const XML_LEVEL_TAGS: [&str; 2] = ["<level>", "</level>"];

@@ -21,8 +21,6 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// A time this far from the previous event's is in doubt if another field's is not.
 const MAX_USUAL_STEP: Micros = 3600 * MICROS_PER_SECOND;
-/// The same if that field's time directly follows the previous event's.
-const MAX_BUSY_STEP: Micros = 60 * MICROS_PER_SECOND;
 /// How far apart two fields of a record can be that state the same instant.
 const MAX_FIELD_DISTANCE: Micros = 2 * MICROS_PER_SECOND;
 /// Every civil offset is a multiple of this.
@@ -314,14 +312,7 @@ fn find_competing_time(
             };
         let other_time = (other.has_logger_name || is_other_logger || has_no_evidence)
             .then(|| clock.peek_time(other.timestamp))??;
-        // The record would leave a log that has only its field, although its other field continues that log.
-        let is_only_next = other.has_logger_name
-            && clock.evidence.logger_names.contains(&name_hash)
-            && previous.is_some_and(|previous| {
-                (0..=Resolution::MAX_INHERITED_AGE).contains(&(other_time - previous))
-                    && (time - previous).abs() > MAX_BUSY_STEP
-            });
-        let is_nearer = is_only_next || rank_step(other_time) < rank_step(time);
+        let is_nearer = rank_step(other_time) < rank_step(time);
         let is_competing = match (time - other_time).abs() {
             ..=MAX_FIELD_DISTANCE => false,
             MAX_USUAL_STEP.. if has_no_evidence => true,

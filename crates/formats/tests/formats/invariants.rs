@@ -103,18 +103,6 @@ pub fn read_in_chunks(
     events
 }
 
-/// Whether `line` consists of three or more names of columns, of which one is that of a time.
-fn is_header_row(line: &[u8]) -> bool {
-    let line = String::from_utf8_lossy(line);
-    let line = line.trim_start_matches(['\0', '\u{feff}']);
-    let names = Vec::from_iter(line.trim_end().split([',', ';', '\t', '|']));
-    let is_name = |name: &&str| {
-        name.chars()
-            .all(|it| it.is_alphabetic() || "@_-. \"".contains(it))
-    };
-    names.len() >= 3 && names.iter().all(is_name) && names.iter().any(|name| name.contains("time"))
-}
-
 /// Returns the events of `bytes`.
 pub fn check_invariants(
     format: &Arc<Format>,
@@ -130,10 +118,8 @@ pub fn check_invariants(
         "chunks of {chunk_size} bytes change the events"
     );
     let is_ignorable = |gap: &[u8]| {
-        gap.split(|&byte| byte == b'\n').all(|line| {
-            (line.iter()).all(|&byte| byte == 0 || byte.is_ascii_whitespace())
-                || is_header_row(line)
-        })
+        gap.iter()
+            .all(|&byte| byte == 0 || byte.is_ascii_whitespace())
     };
     let mut covered = 0;
     for frame_events in events.chunk_by(|a, b| a.frame == b.frame) {

@@ -314,10 +314,10 @@ fn a_first_record_is_undecided_unless_the_sample_confirms_its_time_field() {
 /// The assumption of `docs/promises.md`. The last line is go-kit's with a payload's `time`, or zerolog's with a payload's `ts`.
 #[test]
 fn a_time_within_an_hour_of_the_previous_event_counts_until_the_source_names_another_field() {
-    let line = r#"{"level":"info","ts":"2026-10-30T10:00:11Z","time":"2026-10-30T10:30:00Z","message":"b"}"#;
+    let line = r#"{"level":"info","ts":"2026-10-30T10:00:01Z","time":"2026-10-30T10:30:00Z","message":"b"}"#;
     let lines = [ZEROLOG, ZEROLOG, line];
     assert_eq!(list_times(&lines)[2], "10:30:00");
-    for (name, expected) in [("ts", "10:00:11"), ("time", "10:30:00")] {
+    for (name, expected) in [("ts", "10:00:01"), ("time", "10:30:00")] {
         let config = FormatConfig {
             fields: [("time".to_owned(), name.to_owned())].into(),
             ..make_config("UTC")
@@ -536,44 +536,4 @@ fn known_issue_2452_tai_label_is_not_after_the_modification_time() {
     let line = format!("@{:016x}00000000 stopped", (1u64 << 62) + 1_793_354_438);
     let times = list_times_with(&make_config("UTC"), "2026-10-30T10:00:01Z", &[&line]);
     assert_eq!(times, ["10:00:01"], "the label is 27 s ahead");
-}
-
-/// Bug 1310.
-#[test]
-fn time_that_leaves_a_busy_log_is_undecided_if_another_field_fits() {
-    let format_time = |seconds: i64| {
-        jiff::Timestamp::from_microsecond(parse_time("2026-10-30T10:00:00Z") + seconds * 1_000_000)
-            .unwrap()
-    };
-    let start = String::from_iter((-200..=0).map(|seconds| {
-        format!(
-            "{{\"level\":\"info\",\"time\":\"{}\",\"message\":\"served\"}}\n",
-            format_time(seconds)
-        )
-    }));
-    for (name, other, own, is_undecided) in [
-        ("ts", 1, 1800, true),
-        ("ts", 0, -600, true),
-        ("timestamp", 5, 120, true),
-        ("ts", -1800, 1, false),
-        ("ts", -30, 1800, false),
-        ("ts", 1, 30, false),
-        ("created", 1, 1800, false),
-    ] {
-        let [other, own] = [other, own].map(format_time);
-        let line = format!(
-            r#"{{"level":"info","{name}":"{other}","time":"{own}","message":"scheduled"}}"#
-        );
-        let times = list_times(&[start.trim_end(), &line]);
-        assert_eq!(times.last().unwrap().contains('|'), is_undecided, "{line}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "the payload's time counts")]
-fn known_issue_1310_a_second_logger_of_a_quiet_log_has_its_own_time() {
-    let line = r#"{"level":"info","ts":"2026-10-30T10:00:30Z","time":"2026-10-30T10:30:00Z","message":"b"}"#;
-    let next = r#"{"level":"info","time":"2026-10-30T10:01:00Z","message":"a"}"#;
-    let times = list_times(&[ZEROLOG, ZEROLOG, line, next]);
-    assert!(times[2].contains("10:00:30"), "the payload's time counts");
 }
