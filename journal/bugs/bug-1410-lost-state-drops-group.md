@@ -39,7 +39,7 @@ A tester, run by a model, broke it. It holds only for a fleet of one node, or on
 
 ## What is left
 
-Two parts have no fix. In each, the node has the same disk, config and replies in both histories.
+Two parts were argued to have no fix, since the node has the same disk, config and replies in both histories. [A check](#the-independent-check-of-what-is-left) broke the second.
 
 1. **No running peer has heard of the log.** History A: the node ran, `payments/cards.log` was moved to `archive/saved.log`, and the state was lost. History B: a first install on a host whose ungrouped source has an ordinary `archive/saved.log`.
    In a fleet of one node, among peers of 0.4.0, and among peers that have all lost their state, no reply differs. The agent writes nothing to a log or beside it. Closing the file in A closes every archive of every new node in B.
@@ -51,3 +51,12 @@ Three parts have a fix that was not built, so the bug stays open.
 - **A new node name.** Peers could return a departed node's groups to a node whose first list has one of its files. But that list leaves after the first pongs, a peer would hand one node's hashes to another on its word, and clones of one image have equal files.
 - **A call from a node that is no peer, while all peers are down,** or a node that cannot open a connection for 3 s. The caller could state that it has heard of an earlier state.
 - **An outdated copy.** A large list reaches the other peers minutes late, and content that has only its hash is not recognised on a volume that is mounted after the list has returned.
+
+## The independent check of what is left
+
+It was run by a model.
+
+- **Part 1 is not broken,** for one node, peers of 0.4.0 and peers without state (by reasoning only). A rename leaves the directory's modification time equal to the file's change time, but any later entry or a copy erases that.
+- **Part 2 is broken.** The window is not 2 s: a large list waits for up to 30 s ([2772](bug-2772-large-list-before-stop.md)). A listed log is not like one that no listing saw, since with the state it stays closed (run).
+  And the histories differ: the returned list has its time, and shows that the node has groups. Files of unknown origin that were born or changed between that time and the new state's could be put in doubt.
+  That would touch no first install and no healthy node, and no rotation would wait. It was not built. A clean stop now sends the list, so a crash remains.

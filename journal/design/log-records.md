@@ -32,7 +32,7 @@ The files that the node lacks, or has shorter, are a `deleted` gap. A missing fi
 
 ## Costs and limits
 
-One listing and one small write every 30 s, and about 30 bytes for each file in three pings. Neither was measured on a fleet. The gap has no path or group, so no filter rules it out.
+One listing and one small write every 30 s, and about 30 bytes for each file in three pings. [Measurements](#measured-costs) are below. The gap has no path or group, so no filter rules it out.
 A fleet of one node has no peer, and an agent of 0.4.0 neither sends nor keeps a list.
 
 ## Every peer keeps a copy
@@ -51,4 +51,22 @@ A list of 10 KB reaches 90 peers every 2 minutes. The rule that dropped an outda
 A new or deleted file, or a change of groups, starts an update at once and pings the keepers (1964). Such updates take at most 2% of the time, and 10 KiB/s for each keeper.
 Each entry also has the hash of its last 1 KiB, which shows a restored file that has regrown (1968).
 
-A node holds the lists of all its peers in memory, and of its former peers while they are in the inventory. None of this was measured on a large fleet.
+A node holds the lists of all its peers in memory, and of its former peers while they are in the inventory.
+A clean stop of a node with groups sends a last list (2772). The 256 files are those that started last, and the loss of only others is no gap (2773).
+
+## Measured costs
+
+An independent test, run by a model, compared the builds before (260c3266) and after (9a0302de) every peer kept a copy. Of 100 agents on one machine, 30 had 3,000 grouped files, 60 had 3,000 plain ones, and 10 had 3.
+Both builds ran at the same time, once, at a load of 60 to 140 on 32 cores, and on tmpfs, so the figures lack the cost of `fsync`. Each cell is for one node, before → after. No query was flagged.
+
+| Phase | Nodes | CPU ms/s | Written KB/s | Anonymous MB | Network KB/s (mean of all) |
+| --- | --- | --- | --- | --- | --- |
+| Idle | grouped | 7.2 → 8.8 | 8.0 → 10.0 | 60 → 62 | 0.9 → 0.9 |
+| | plain | 6.5 → 7.8 | 4.6 → 1.5 | 59 → 59 | |
+| | small | 2.1 → 2.9 | 0.6 → 0.6 | 14 → 15 | |
+| One rotation every 2 s | grouped | 26.5 → 35.2 | 1,666 → 1,895 | 74 → 78 | 21 → 36 |
+| | plain | 20.2 → 28.7 | 1,140 → 1,167 | 71 → 72 | |
+| | small | 4.6 → 7.0 | 16 → 62 (at most 137) | 18 → 20 | |
+
+With 1,000 files, the network went from 9 to 35 KB/s under rotation, and CPU rose by 20 to 25% when idle and by 30 to 60% under rotation.
+The estimate of 8 KiB/s of pings and of writes was too low, since it counted only the copies. Each early update rewrites and syncs `log-records-v1` with all the lists that the node keeps, so a small node pays for its large peers.

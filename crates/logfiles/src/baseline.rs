@@ -15,7 +15,6 @@ use crate::identity::{Identity, SourceRules};
 use crate::observe::refresh_fingerprint;
 use crate::reconcile::{CatalogState, ReaderContext, create_generation};
 use crate::screening::{FileKind, screen_file};
-use crate::sharing::count_identity_bytes;
 use crate::stamp::Stamp;
 use foldhash::HashMap;
 use idle_files::IdleFiles;
@@ -246,7 +245,6 @@ fn has_only_grown(
     current.compression.is_none()
         && (current.stamp.get_file_id(), current.start) == (known.stamp.get_file_id(), known.start)
         && current.has_same_lineage(known)
-        && count_identity_bytes(current) == count_identity_bytes(known)
         && identity.is_settled_at(current, state.group_history.has_named_group())
         && matches!(
             screen_file(member, stream.get_name(), current),

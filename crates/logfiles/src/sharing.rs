@@ -1,7 +1,6 @@
 //! Recognises a file on every node that reads it, as on a share that two nodes mount.
 
 use crate::catalog::Listing;
-use crate::fingerprint::Fingerprint;
 use crate::generation::Generation;
 use crate::mark::ContentMark;
 use crate::stamp::FileId;
@@ -21,13 +20,8 @@ const CONTENT_KEY_BYTES: usize = 256;
 const LOCAL_APPEARANCE_MARGIN: i64 = 2_000_000;
 const REMOTE_APPEARANCE_MARGIN: i64 = 62_000_000;
 
-/// See [`Listing::get_appearance_time`]. By [`Generation::get_appearance_key`].
-pub(crate) type AppearanceTimes = foldhash::HashMap<(u64, FileId, usize), i64>;
-
-/// How many bytes of `file` its identity covers.
-pub(crate) fn count_identity_bytes(file: &Fingerprint) -> usize {
-    file.head.len().min(HEAD_BYTES)
-}
+/// See [`Listing::get_appearance_time`]. By generation and file.
+pub(crate) type AppearanceTimes = foldhash::HashMap<(u64, FileId), i64>;
 
 /// The `f_type` of statfs(2) for the file systems that several machines can mount at once.
 const SHARED_FILE_SYSTEMS: [u32; 12] = [
@@ -47,17 +41,17 @@ const SHARED_FILE_SYSTEMS: [u32; 12] = [
 
 impl Listing {
     /// In a query that started before this time, another node may have read the content of `file` from an earlier file,
-    /// such as the source of an archive, or while it was too short for its present identity. It is in microseconds since the Unix epoch.
+    /// such as the source of an archive. It is in microseconds since the Unix epoch.
     pub fn get_appearance_time(&self, file: &Generation) -> Option<i64> {
         self.appearance_times
-            .get(&file.get_appearance_key())
+            .get(&(file.id, file.get_file_id()))
             .copied()
     }
 
     /// The listing has ended at `time`. `previous` is `None` for the first one, whose files need not be new.
     pub(crate) fn record_appearances(&mut self, previous: Option<&AppearanceTimes>, time: i64) {
         let find_time = |file: &Arc<Generation>| {
-            let key = file.get_appearance_key();
+            let key = (file.id, file.get_file_id());
             let margin = match file.is_remote() {
                 true => REMOTE_APPEARANCE_MARGIN,
                 false => LOCAL_APPEARANCE_MARGIN,
@@ -73,14 +67,6 @@ impl Listing {
 }
 
 impl Generation {
-    fn get_appearance_key(&self) -> (u64, FileId, usize) {
-        (
-            self.id,
-            self.get_file_id(),
-            count_identity_bytes(&self.fingerprint),
-        )
-    }
-
     /// Equal on all nodes that read this file. Machines from one disk image have equal inode numbers and content, so a
     /// file on a local disk is also identified by the running kernel and the device. Files in two clones of a share can
     /// still have one identity, and only [`Generation::has_end`] tells them apart.
@@ -90,7 +76,7 @@ impl Generation {
 
     /// The [`Generation::compute_file_identity`] that the file had with only its first line, if that is another.
     pub fn compute_first_line_identity(&self) -> Option<u64> {
-        let head = &self.fingerprint.head[..count_identity_bytes(&self.fingerprint)];
+        let head = &self.fingerprint.head[..self.fingerprint.head.len().min(HEAD_BYTES)];
         let length = memchr::memchr(b'\n', head)? + 1;
         (length < head.len()).then(|| self.hash_head(self.fingerprint.stamp.inode, length))
     }

@@ -16,6 +16,10 @@ pub struct AgentStatus {
     pub joined: CancellationToken,
     /// Cancelled once this agent has the inventories of its peers, or the wait for them has timed out.
     pub synchronized: CancellationToken,
+    /// The process cancels it before it exits, so that the agent sends the access groups of its files to its peers.
+    pub stop_requested: CancellationToken,
+    /// Cancelled after `stop_requested` once a peer has those groups, or if there are none.
+    pub groups_sent: CancellationToken,
     /// Cancelled once every later `complete` result lists this node, or there is a `refusal`. Only registrars delay it.
     pub admitted: CancellationToken,
     /// Why the registrars do not admit this node.

@@ -144,6 +144,17 @@ impl LogRecords {
         self.own_record_bytes
     }
 
+    pub fn has_group_backup(&self) -> bool {
+        (self.own_record.as_ref()).is_some_and(|record| !record.group_backup.is_empty())
+    }
+
+    /// Whether the node has keepers, and none of them has confirmed its last record.
+    pub fn awaits_keeper(&self, now: Micros) -> bool {
+        let keepers = self.list_keepers(now);
+        let lacks_record = |peer: &&str| self.replies[*peer].kept_time != self.records.record_time;
+        !keepers.is_empty() && keepers.iter().all(lacks_record)
+    }
+
     /// The times of the logs that the node has lost before or together with an earlier state.
     pub fn list_lost_windows(&self) -> Vec<Window> {
         let files = self.records.missing_files.iter();

@@ -4,7 +4,7 @@ use crate::resources::log_records::{
     FILE_PATH, LogRecords, SECONDARY_FILE_PATH, get_secondary_period,
 };
 use crate::resources::{Resources, find_node};
-use futures::future::join;
+use futures::future::join3;
 use insitu_protocol::runtime::{JobKind, run_blocking, run_until};
 use insitu_trust::{Visibility, write_atomically};
 use parking_lot::Mutex;
@@ -27,20 +27,43 @@ const MAX_FIRST_PONG_WAIT: Duration = Duration::from_secs(3);
 pub(super) async fn update_log_records(resources: &Arc<Resources>) {
     if let Some(records) = &resources.log_records {
         let secondary_saves = save_secondary_records_periodically(resources);
-        join(update_own_record(resources, records), secondary_saves).await;
+        let own_updates = async {
+            update_own_record(resources, records).await;
+            resources.config.status.groups_sent.cancel();
+        };
+        let skip_last_update = async {
+            resources.config.status.stop_requested.cancelled().await;
+            if !records.lock().has_group_backup() {
+                resources.config.status.groups_sent.cancel();
+            }
+        };
+        join3(own_updates, secondary_saves, skip_last_update).await;
     }
+    resources.config.status.groups_sent.cancel();
 }
 
+/// Returns after a stop request, once a keeper has the record of a later listing.
 async fn update_own_record(resources: &Arc<Resources>, records: &Mutex<LogRecords>) {
     let (mut period, mut has_changed_files) = (FIRST_UPDATE_PERIOD, false);
+    let stop_requested = &resources.config.status.stop_requested;
     loop {
+        let is_last = stop_requested.is_cancelled();
+        if is_last && !records.lock().has_group_backup() {
+            return;
+        }
         let (started, change_count) = (Instant::now(), resources.store.count_file_changes());
         let shared = resources.clone();
         let list = move || shared.list_recorded_files();
         (run_blocking(&*resources.runtime, JobKind::Store(Arc::default()), list).await).ok();
         save_log_records(resources).await;
-        if has_changed_files {
+        if has_changed_files || is_last {
             ping_keepers(resources, records);
+        }
+        if is_last {
+            while records.lock().awaits_keeper(resources.runtime.get_time()) {
+                sleep(PONG_POLL_PERIOD).await;
+            }
+            return;
         }
         let kibibyte_count = (records.lock().get_own_record_bytes() >> 10) as u32;
         let min_period = (started.elapsed() * MIN_PERIOD_PER_UPDATE_DURATION)
@@ -52,6 +75,7 @@ async fn update_own_record(resources: &Arc<Resources>, records: &Mutex<LogRecord
             }
         };
         let wait = run_until(sleep(period), wait_for_change);
+        let wait = run_until(wait, stop_requested.cancelled());
         run_until(wait, resources.earlier_record_received.notified()).await;
         has_changed_files = resources.store.count_file_changes() != change_count;
         period = (2 * period).min(UPDATE_PERIOD);

@@ -41,6 +41,10 @@ pub use pid_file::{find_running_agent, is_unclaimed};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
 
+/// How long a stop waits until a peer has the access groups of the node's files. It is shorter than a successor's wait for the
+/// state directory's lock.
+const GROUP_BACKUP_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
+
 /// Runs an agent until SIGINT or SIGTERM, with a reload for each SIGHUP, on `socket` or else on the configured address. Calls `report_ready`
 /// once it accepts queries, and the other nodes have its inventory.
 pub fn run_daemon(
@@ -128,6 +132,8 @@ pub fn run_daemon(
         tokio::select! {
             result = join_fleet => result,
             () = stop_signal => {
+                status.stop_requested.cancel();
+                tokio::time::timeout(GROUP_BACKUP_TIMEOUT, status.groups_sent.cancelled()).await.ok();
                 reloadable_store.save_state().await;
                 Ok(())
             }

@@ -402,34 +402,6 @@ fn late_first_poll_has_a_gap_only_for_what_was_lost_since_the_start() {
     }
 }
 
-/// Bug 2004.
-#[test]
-fn retention_before_a_late_first_poll_is_no_gap() {
-    for has_earlier_follower in [false, true] {
-        let logs = tempfile::tempdir().unwrap();
-        for (name, day) in [("job.log.1", 13), ("job.log", 14)] {
-            let (path, time) = (logs.path().join(name), format!("2023-11-{day}T10:00:00Z"));
-            fs::write(&path, format!("{time} ERROR old\n")).unwrap();
-            let second = time.parse::<jiff::Timestamp>().unwrap().as_second();
-            let modified = std::time::UNIX_EPOCH + std::time::Duration::from_secs(second as u64);
-            File::open(path).unwrap().set_modified(modified).unwrap();
-        }
-        // The birth of a directory or an entry can explain a change within the next second.
-        std::thread::sleep(std::time::Duration::from_millis(1_200));
-        let store = open_scanning(logs.path());
-        count_matches(&*store, "old");
-        if has_earlier_follower {
-            Follower::default().read_poll(&*store, "item");
-        }
-        fs::remove_file(logs.path().join("job.log.1")).unwrap();
-        let mut follower = Follower {
-            unfollowed_duration: 60_000_000,
-            ..Follower::default()
-        };
-        assert_eq!(follower.read_poll(&*store, "item").1, []);
-    }
-}
-
 #[test]
 fn rewritten_log_is_new_only_if_its_source_overwrites() {
     for (overwrites, expected) in [(false, (0, true)), (true, (1, false))] {

@@ -379,6 +379,20 @@ fn any_peer_that_answers_returns_the_record() {
     }
 }
 
+/// Bug 2772.
+#[test]
+fn node_awaits_a_keeper_until_one_has_its_last_record() {
+    for node_count in [1, 2, 6] {
+        let mut fleet = Fleet::new(node_count);
+        (0..3).for_each(|_| fleet.run_round());
+        fleet.add_file(0);
+        fleet.list_files();
+        assert_eq!(fleet.nodes[0].awaits_keeper(fleet.now), node_count > 1);
+        (0..2).for_each(|_| fleet.run_round());
+        assert!(!fleet.nodes[0].awaits_keeper(fleet.now));
+    }
+}
+
 #[test]
 fn secondary_records_stay_within_their_rate_and_follow_the_files() {
     let mut fleet = Fleet::new(90);

@@ -4,7 +4,7 @@ use super::{Poll, is_excluded_path};
 use crate::snapshot::listing_history::ListedGeneration;
 use crate::snapshot::write_watches::WriteState;
 use foldhash::HashSet;
-use insitu_logfiles::{Listing, ReadError, Stream};
+use insitu_logfiles::{Listing, ReadError};
 use insitu_model::follow::{Cursors, FileCursor};
 use insitu_query::Micros;
 use insitu_query::time::SECOND;
@@ -20,8 +20,6 @@ const ACTIVE_DURATION: Micros = SECOND;
 const MAX_UNLISTED_DURATION: Micros = 10 * SECOND;
 /// The same after a missed poll, which shows an outage. The indexer lists the files every second.
 const MAX_UNLISTED_OUTAGE_DURATION: Micros = 2 * SECOND;
-/// A rotation that was last written this long before a follower's start has no writer any more.
-const MIN_ROTATION_AGE: Micros = 60 * SECOND;
 
 impl Poll<'_> {
     /// Returns the cursors to keep for the files that are not among `listed_ids`.
@@ -57,15 +55,9 @@ impl Poll<'_> {
             }
             absent_cursors.push((*id, cursor));
         }
-        let is_earlier_rotation = |stream: &Stream| {
-            let generation = &stream.generations[0];
-            generation.path != stream.path
-                && (self.unfollowed_since)
-                    .is_some_and(|since| generation.modified < since - MIN_ROTATION_AGE)
-        };
-        let unseen_files = (history.into_iter()).filter(|(id, file)| {
-            !previous.files.contains_key(id) && !is_earlier_rotation(&file.stream)
-        });
+        let unseen_files = history
+            .into_iter()
+            .filter(|(id, _)| !previous.files.contains_key(id));
         let mut listing = Listing::default();
         listing
             .streams

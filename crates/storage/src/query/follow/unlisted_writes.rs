@@ -11,7 +11,7 @@ use insitu_query::time::{SECOND, Window};
 use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 /// A write sets the modification time up to this long before the size, and a new entry's birth time before its directory's time.
 const MAX_UPDATE_DURATION: Micros = SECOND;
@@ -110,21 +110,16 @@ impl Poll<'_> {
                 .iter()
                 .map(|it| (it.content.generation.id, it.get_path())),
         );
-        let moved_cursors = previous.files.iter().filter(|(id, cursor)| {
-            cursor.absent_since.is_none() && !listed.contains(&(**id, cursor.path.as_str().into()))
-        });
-        // The first poll has no cursors, and `report_unfollowed_logs` has judged these files.
-        let deleted_paths = self.unfollowed_since.into_iter().flat_map(|_| {
-            let duration = Duration::from_micros(self.snapshot.time.abs_diff(since));
-            self.snapshot.deletions.list_recent_paths(duration)
-        });
-        for path in (moved_cursors.map(|(_, cursor)| Path::new(&cursor.path))).chain(deleted_paths)
-        {
-            // A directory that is gone too has changed its own parent.
-            let mut ancestors = path.ancestors().skip(1);
-            ancestors
-                .find(|it| it.exists())
-                .map(|it| directories.remove(it));
+        for (id, cursor) in &previous.files {
+            if cursor.absent_since.is_none()
+                && !listed.contains(&(*id, cursor.path.as_str().into()))
+            {
+                // A directory that is gone too has changed its own parent.
+                let mut ancestors = Path::new(&cursor.path).ancestors().skip(1);
+                ancestors
+                    .find(|it| it.exists())
+                    .map(|it| directories.remove(it));
+            }
         }
         let problems = &self.snapshot.listing.problems;
         for directory in directories {

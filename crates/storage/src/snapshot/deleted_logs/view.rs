@@ -10,9 +10,7 @@ use insitu_query::Micros;
 use insitu_query::filter::{Filter, Predicate, Target};
 use insitu_query::time::Window;
 use std::cell::LazyCell;
-use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 #[derive(Clone, Default)]
 pub struct DeletionView {
@@ -189,14 +187,6 @@ impl DeletionView {
                 && self.find_match_scope(log, &[filter], node) != MatchScope::None
         });
         Vec::from_iter(logs.map(|log| Some(self.get_fields(log)?.stream_path.to_string())))
-    }
-
-    /// The last path of each log whose deletion the agent has recorded within the last `duration`.
-    pub fn list_recent_paths(&self, duration: Duration) -> impl Iterator<Item = &Path> {
-        let is_recent =
-            move |log: &&DeletedLog| log.recorded_at.is_some_and(|it| it.elapsed() <= duration);
-        let logs = self.logs.iter().filter(is_recent);
-        logs.filter_map(|log| self.get_fields(log)?.path.as_deref().map(Path::new))
     }
 
     fn is_visible(&self, log: &DeletedLog) -> bool {
