@@ -152,3 +152,46 @@ A model that did not write them read these, and ran nothing.
 | 2521 | **Weaker than the tester's.** With `varies: latency` a recurrence is only printed, and the simulations have no saturated link. Its slowest query took 50 s of the 70 allowed, so it needs a check of the bytes instead. Open |
 | 1776 | Narrower on purpose, by the fix of 2501. Its second assertion compares with the parser's own output |
 | 2041, 2207, 2311 | Stricter |
+
+## The tests that changed after 260c3266
+
+A model that did not write them read these, and ran nothing, so the edits are untested. It also read seven files that had lost lines between 7a553fae and 260c3266.
+
+### Looser
+
+| Change | What slips through | Edit |
+| --- | --- | --- |
+| oracle/timelines/recovery.rs, `list_possible` (2291) | Each marked error of a caller with `retry` in it goes with the callee's, even one after the callee's success, such as `retry limit reached`. So `first_error` may be on a later error. The new rule was for an error before that success | Let `has_reported_success` return the index that it finds (`find` for `any`), and add `.take_while(\|error\| *error < success)` to the new `list_errors(origin)` |
+| reference/spans.rs, `may_exceed_range` (2291) | A `possible` in place of a `certain` match of `span_duration<D`, beside any descendant in whole seconds. The seed's child had three events, but the rule also holds for one without a duration. It does not require `possible` either | Add `&& self.allowed.find_extent(*other).is_some()` to the closure |
+| limits/long_traces_leave_span_query_without_range.py (2624, open) | The tester's has no `varies`. With `varies: race`, any outcome passes, a failed set-up too. It judges bytes, 25 reads against 10, so the bug has lost its expected failure for no reason | Remove that line |
+| limits/export_keeps_link_memory.py (2621, open) | The same, with `varies: latency`. Its bug now shows only in some runs, so the line is needed, but no test is expected to fail | Add a `known_issue_2621_…` to the simulation: the test of 2625 with a client that keeps reading |
+| limits/stopped_export_keeps_link_memory.py (2625, fixed) | The added `varies: latency` only prints a recurrence. The simulation's test covers the protocol, but no real pipe | Use `varies: race`, and raise `RuntimeError` if the same query is not complete after `export.kill()` |
+| log_records/tests.rs, the random history (1968) | The new loss replaces an idle step, and a loss lasts until the history ends. So about a third fewer steps check that there is no false gap: 2.9 of 12, from 4.4 | Run each seed twice, with the arm `10 if has_regrowth` |
+| first_errors.rs, `undecided_traceparent_is_a_gap_in_timelines_and_groups` | In four of six cases, `--by` may have any number of gaps of first errors, on any path, or none. Before, the set of paths was exact | Give each case its expected paths of `error_gaps`, and compare them and those of `parent_gaps` with `assert_eq!` |
+| first_errors.rs, `cleanup_is_not_taken_for_a_recovery` | For events 3 ms apart under the default bound, any further candidate passes, and the groups and gaps are not checked. Two exact variants were added | Give each case its exact candidates for that variant |
+
+### Others
+
+| Change | Verdict |
+| --- | --- |
+| recovery.rs, `SUCCESS_HINT` | Stricter: a number or `true` counts only as a status |
+| exhaustive.rs (2481) | As strict. Both verdicts use the same 2 ms, which the manual states |
+| network/deliveries_congest_slow_client_link.py (2521) | Stricter: it can now fail CI. One congested query of three, or failures below 7.5 MB, count as a failed set-up, which passes |
+| fleet/plan.py | As strict. The logs and queries are the same, and the agents now have the clocks that wrote the logs. Certainty and first errors are not comparable with earlier runs |
+| bench/src/connection.rs | As strict. Each revision is still digested and timed at its summary, and the load follows a fixed schedule. Its latencies lack the benchmark's own hashing, so a gain over an earlier run is partly the benchmark's |
+| crates/formats/tests | Stricter. 2234's test became an ordinary one with more cases, and the snapshots only gain lines. The changes for 1310, 1779 and 2233 were undone |
+| traces/upgrade_hides_deleted_gap_of_renamed_service.py (2795) | As strict as the tester's. It takes the service's name from the tested build |
+| The other scripts of the testers | Equal to the originals, except for three docstrings |
+| The rest of first_errors.rs | As strict, for the rule that a timeline has a mark and no gap (1686). The oracle's test lost the missing gap with that rule, and gained the unfounded one |
+| known_issues.rs | Stricter: its test moved to first_errors.rs with the same assertion, and must pass |
+| certainty.rs | Stricter: the damaged record must be `partial`, and 1258's test must pass. The new wait for the peer's list leaves out only the open bug 1964, which has a script |
+| storage's links.rs | Stricter: the same 12 seeds, 6 more without short IDs, and a comparison of both ways to find members |
+| cause_routes.rs, mock_api_server.rs, properties.rs, link_memory.rs, new_queries_first.rs, the simulation's store, the alerts' state, ends.test.js, template_rollups.rs, deleted_logs.rs, the script of 2065 | As strict: helper functions, types and additional cases |
+
+### The list of bugs, the manual and replaced code
+
+- **A workaround is left.** `file_position_orders_only_the_entries_of_one_socket` still discards each journal with the trigger of the fixed bug 2481. **Edit:** remove the loop and `has_line_dated_before_its_write`.
+- The only test of the fixed bug 2602 has `varies: latency`, so it cannot fail CI.
+- The priorities of 2251 and 2544 went from 2 to 3, each with a narrower title. No bug and no script was removed.
+- The manual had no caveat that a fix has ended. One age in the security guide was too low, and is gone.
+- A search for the functions and constants that the fixes added or stopped calling found none without a user.
