@@ -60,8 +60,8 @@ Alerts use `lookback` and the time of the removal instead. `{finished} and not {
 My first version asked that only after a deletion, and fired falsely if the terminated node had enqueued all jobs. Now every evaluation asks, and the state has the time of the last difference.
 That margin first had `settle` added, to reach the events after the window, which missed jobs of 60 to 90 s (2646) and took a late negated step for an early one under `until` (2657).
 Now it is `lookback` alone, and a difference is confirmed on a window that ends now, where the margins differ only before it.
-A job that is enqueued and has not finished is evidence too. That alone would silence `and not {status:200}` after each scale-in, since other requests have that step, so it counts only if no negated step follows another step.
-A rule that has seen neither before the termination has the same logs as 2143, and still fires (2261).
+Taking a job that is enqueued and has not finished as evidence too was undone: it silenced `and not {status:200}` after each scale-in (2831).
+A rule that has seen no long job before the termination has the same logs as 2143, and still fires (2261).
 
 ## The HTTP client
 

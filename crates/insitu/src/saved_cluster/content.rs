@@ -29,6 +29,8 @@ pub struct SavedContent {
     pub clocks: ResultClocks,
     /// For each result: its window. For one without a summary, the times of its events.
     windows: Vec<Window>,
+    /// For each node, the indexes in `windows` of the results that exclude it.
+    excluding_results: BTreeMap<String, Vec<usize>>,
 }
 
 /// The final revisions in the file at `path`, or in stdin for `-`. A result's last one may be cut or provisional.
@@ -164,6 +166,7 @@ impl SavedContent {
             },
             clocks: ResultClocks::default(),
             windows: Vec::new(),
+            excluding_results: BTreeMap::new(),
         };
         for result in read_results(path)? {
             content.add_result(result?, path)?;
@@ -182,7 +185,7 @@ impl SavedContent {
             round: None,
             detail: None,
         };
-        let unsaved_gaps = content.list_unsaved_gaps(path);
+        let unsaved_gaps = Self::list_unsaved_gaps(content.windows.clone(), path);
         for (name, node) in &mut content.nodes {
             if !node.lines.is_empty() {
                 content.scope.unsearched_nodes.remove(name);
@@ -191,20 +194,37 @@ impl SavedContent {
             node.clock = content.clocks.offsets.remove(name);
             if !content.scope.unsearched_nodes.contains_key(name) {
                 node.unsaved_gaps.clone_from(&unsaved_gaps);
+                let indexes = content.excluding_results.remove(name).unwrap_or_default();
+                (node.unsaved_gaps).extend(Self::list_excluded_gaps(
+                    &content.windows,
+                    &indexes,
+                    path,
+                ));
                 node.default_window = Some(content.scope.window);
             }
         }
         Ok(content)
     }
 
-    /// The times outside of all results.
-    fn list_unsaved_gaps(&mut self, path: &Path) -> Vec<Gap> {
-        self.windows.sort_unstable_by_key(|window| window.since);
+    /// The times that only the results at the sorted `indexes` of `windows` have.
+    fn list_excluded_gaps(windows: &[Window], indexes: &[usize], path: &Path) -> Vec<Gap> {
+        let others = (0..windows.len()).filter(|index| indexes.binary_search(index).is_err());
+        let mut gaps = Self::list_unsaved_gaps(others.map(|index| windows[index]).collect(), path);
+        gaps.retain_mut(|gap| {
+            let excluded = indexes.iter().map(|&index| windows[index]);
+            let parts = excluded.filter(|window| window.overlaps(gap.window));
+            let extent = parts.reduce(Window::unite);
+            gap.window = gap.window.intersect(extent.unwrap_or(gap.window));
+            extent.is_some()
+        });
+        gaps
+    }
+
+    /// The times outside of `windows`.
+    fn list_unsaved_gaps(mut windows: Vec<Window>, path: &Path) -> Vec<Gap> {
+        windows.sort_unstable_by_key(|window| window.since);
         let (mut gaps, mut since) = (Vec::new(), Micros::MIN);
-        let windows = self
-            .windows
-            .iter()
-            .filter(|window| **window != EMPTY_WINDOW);
+        let windows = windows.iter().filter(|window| **window != EMPTY_WINDOW);
         for window in windows.chain([&EMPTY_WINDOW]) {
             gaps.extend((since < window.since).then(|| Gap {
                 window: Window {
@@ -361,6 +381,17 @@ impl SavedContent {
                     }
                 }
                 _ => drop(scope.unsearched_nodes.remove(&coverage.node)),
+            }
+            // A node that has saved events was read, at least for timelines.
+            let has_lines = (self.nodes.get(&coverage.node)).is_some_and(|node| {
+                (node.lines.last()).is_some_and(|line| window.contains(line.key.time))
+            });
+            if coverage.status == NodeStatus::Excluded && !has_lines {
+                (self
+                    .excluding_results
+                    .entry(coverage.node.clone())
+                    .or_default())
+                .push(self.windows.len() - 1);
             }
             let node = self.nodes.entry(coverage.node).or_default();
             node.deleted.extend(coverage.deleted);

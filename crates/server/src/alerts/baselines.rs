@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+/// The matches of a failed node are taken to grow at most this much, so that a few cannot hide a later incident.
+const MAX_GROWTH_FACTOR: u64 = 10;
 /// All matches of the smaller groups are taken to have moved.
 const MAX_STORED_GROUPS: usize = 100;
 
@@ -162,7 +164,8 @@ impl Baseline {
         let shares = || nodes.iter().filter_map(|it| self.shares.get_key_value(*it));
         let hidden_count: u64 = shares().map(|(_, share)| share.hidden_count).sum();
         let old_total = self.total.saturating_sub(hidden_count);
-        let total = observation.ungrouped_total.max(old_total);
+        let total = (observation.ungrouped_total)
+            .clamp(old_total, old_total.saturating_mul(MAX_GROWTH_FACTOR));
         let mut targets = BTreeMap::new();
         for (node, share) in shares() {
             let mut losses = observation.losses.get(node).into_iter().flatten();

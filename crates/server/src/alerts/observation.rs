@@ -3,7 +3,6 @@
 use super::losses::{Evidence, Loss, Losses, is_known, list_losses};
 use super::recounts::{
     count_by_coordinator_clock, count_settled_matches, find_newest_line, has_early_negation,
-    has_pending_negation,
 };
 use super::sample::{MatchSample, NodeShares, has_step};
 use super::targets::Grouping;
@@ -118,10 +117,7 @@ pub(super) async fn observe_query(
         ..Observation::default()
     };
     observation.add_caveats(&summary);
-    if has_negation(&statement)
-        && (has_early_negation(client, &request, &observation).await
-            || has_pending_negation(client, &request, &statement, reach).await)
-    {
+    if has_negation(&statement) && has_early_negation(client, &request, &observation).await {
         observation.early_negation_time = Some(observation.until);
     }
     let is_high = |count: u64| condition.is_met(count) != condition.is_met(0);

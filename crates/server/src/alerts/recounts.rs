@@ -8,7 +8,6 @@ use insitu_client::saved_queries::SavedQuery;
 use insitu_model::aggregate::AggregateSpec;
 use insitu_model::record::{Record, Summary};
 use insitu_model::request::{Operation, Request};
-use insitu_protocol::statement::Statement;
 use insitu_query::Micros;
 use insitu_query::time::{DAY, SECOND, Window, get_current_time};
 
@@ -47,44 +46,6 @@ pub(super) async fn has_early_negation(
         }
     }
     false
-}
-
-/// Whether some trace has had a negated event for `reach` and no other step, while no negated event follows another
-/// step. A match may then still follow it, although none has yet been that late.
-pub(super) async fn has_pending_negation(
-    client: &Client,
-    request: &Request,
-    statement: &Statement,
-    reach: Micros,
-) -> bool {
-    let steps = statement.get_pattern().map_or(&[][..], |it| &it.steps);
-    let [negated, others] = [true, false].map(|is_negated| {
-        let steps = steps.iter().filter(|step| step.is_negated == is_negated);
-        Vec::from_iter(steps.map(|step| format!("({})", step.text))).join(" or ")
-    });
-    if negated.is_empty() || reach >= request.options.margin {
-        return false;
-    }
-    let count_traces = async |pattern: String| {
-        let operation = Operation::Traces {
-            pattern,
-            aggregate: None,
-        };
-        let Window { since, until } = request.window;
-        let window = Window {
-            since: since.saturating_sub(reach),
-            until: until.saturating_sub(reach),
-        };
-        let mut request = derive_request(request, operation, window);
-        request.options.limit = Some(0);
-        Some(run_request(client, &request, drop).await.ok()?.count)
-    };
-    let pending = count_traces(format!("{{{negated}}} and not {{{others}}}")).await;
-    if pending.is_none_or(|count| count.certain == 0) {
-        return false;
-    }
-    let following = count_traces(format!("{{{others}}} then {{{negated}}}")).await;
-    following.is_some_and(|count| count.total == 0)
 }
 
 /// The counts of a pattern's groups without the running requests, which may still change their group. Unless

@@ -194,11 +194,11 @@ impl MatchSample {
         let tests_duration = has_step(statement, |step| step.span_duration.is_some());
         match trace.reason.as_deref() {
             Some(reason) if reason.starts_with(UNSETTLED_REASON) => self.unsettled_count += 1,
+            Some(DELETED_LOG_REASON) => self.deleted_absence_times.push(trace.get_time_range().0),
             Some(reason) if tests_duration && reason != UNPAIRED_REASON => {
                 self.doubtful_call_count += 1
             }
             None | Some(UNCOVERED_CALL_REASON) => {}
-            Some(DELETED_LOG_REASON) => self.deleted_absence_times.push(trace.get_time_range().0),
             Some(_) => {
                 // Without parent IDs, each call is possible on all logs too, and only `~>` depends on the spans between.
                 let needs_shown_parent = |step: &Group| {

@@ -43,6 +43,8 @@ impl Grouping {
             targets.extend(new_values.into_iter().filter_map(|target| match target {
                 Target::Value(value) => accepts(&value).then_some(Target::Selected),
                 Target::MaybeAbsent => accepts(&None).then_some(Target::Unknown),
+                // Taking every such match for a selected one would hide the matches of the nodes that answer.
+                Target::Unknown => None,
                 target => Some(target),
             }));
         }
