@@ -4,5 +4,6 @@
 - **Symptom.** `level:error` missed Node's `console.error("text", error)` and Sinatra's reports.
 - **Cause.** `review_level` needed a line that starts with the exception's name.
 - **Fix.** An event without a level is also an error if any word of its first line is such a name, and a call's frame or one of Ruby follows.
-  My first fix passed the script, but real output showed that a message of two lines still left its frames. Its later lines now join if a frame follows them, and none names an exception.
+- **Tried and undone.** Real output showed that a message of two lines still left its frames, so its later lines joined if a frame followed them and none named an exception. That absorbed healthy lines up to the frames of another error (2862).
+- **State.** Open for a message of several lines: `known_issue_2668_a_labelled_message_of_two_lines_keeps_its_frames`.
 - **Tests.** The gate's inputs `level-missing-labelled-stack-trace`, and the script.

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Changes whenever the same bytes would give other events. An index of another version counts as absent.
-pub const PARSER_VERSION: u32 = 42;
+pub const PARSER_VERSION: u32 = 43;
 
 const CANONICAL_NAMES: [(&str, Role); 8] = [
     ("time", Role::Time),

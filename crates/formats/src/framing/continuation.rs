@@ -466,14 +466,21 @@ fn is_served_request(head: &[u8], level: Option<Level>) -> bool {
     if level.is_none() {
         return words.any(is_status) || is_cut || has_earlier_status();
     }
-    // A logger's sentence may mention a request too. In an access line, the status directly follows the protocol.
+    // A logger's sentence may mention a request too: `GET / HTTP/1.1 timed out`, or `… returned 503 from upstream`.
     let is_quoted = head[..method.as_ptr().addr() - head.as_ptr().addr()].ends_with(b"\"");
-    let is_prose = |word: &[u8]| word.len() > 2 && word.iter().all(u8::is_ascii_alphabetic);
-    words.next().is_some_and(|word| word.starts_with(b"HTTP/"))
-        && match words.find(|word| *word != b"status:") {
-            Some(word) if is_status(word) => is_quoted || !words.any(is_prose),
-            _ => is_quoted && is_cut && words.next().is_none() || has_earlier_status(),
-        }
+    let is_prose = |word: &[u8]| word.len() > 2 && word.iter().all(u8::is_ascii_lowercase);
+    let mut later_words = words.clone();
+    let is_sentence = !is_quoted
+        && (later_words.next()).is_some_and(|word| word.starts_with(b"HTTP/"))
+        && later_words.next().is_some_and(is_prose)
+        && match later_words.next() {
+            Some(word) if is_status(word) => {
+                word[0] >= b'4' && later_words.next().is_some_and(is_prose)
+            }
+            _ => !later_words.any(is_status),
+        };
+    (!is_sentence && (words.any(is_status) || is_cut) || has_earlier_status())
+        && memchr::memmem::find(head, b"HTTP/").is_some()
 }
 
 /// Whether `line` is an access line without a timestamp, with no word before its method other than an address.
@@ -890,15 +897,6 @@ impl<'a> Trial<'a> {
             state.awaits_detail = true;
             return Membership::Tentative;
         }
-        // After `Failed: TypeError: text`, the rest of that text precedes the frames.
-        let is_labelled_message = || {
-            state.level.is_none()
-                && !state.has_whole_message
-                && !names_exception
-                && stack_trace::mentions_exception(&state.head)
-                && !stack_trace::mentions_exception(line)
-                && !stack_trace::is_class_line(line)
-        };
         let max_text_count = if is_in_python_message || state.has_go_stack {
             MAX_MESSAGE_LINES
         } else if state.has_frame {
@@ -910,7 +908,7 @@ impl<'a> Trial<'a> {
         {
             // Any time may have passed since the first line.
             0
-        } else if state.is_failure || is_labelled_message() {
+        } else if state.is_failure {
             MAX_MESSAGE_LINES
         } else {
             u8::from(state.has_timestamp && may_start_trace())

@@ -5,7 +5,7 @@ use crate::scan::{is_blank, skip_alphanumeric, skip_while};
 use crate::tables::records::{
     CAUSE_PREFIXES, CHAIN_LINES, EXCEPTION_DETAILS, EXCEPTION_SUFFIXES, FAILURE_STEMS,
     FRAME_PREFIXES, GROUP_MARGIN, OUTERMOST_FUNCTIONS, TRACE_LINES, TRACE_STARTS, TRACEBACK,
-    TRACEBACK_CONTEXT_COLUMN, TRACEBACK_FRAME, TRACEBACK_QUOTE, TYPE_SUFFIXES, VALIDATION_MARKERS,
+    TRACEBACK_CONTEXT_COLUMN, TRACEBACK_FRAME, TYPE_SUFFIXES, VALIDATION_MARKERS,
 };
 use crate::tables::{ends_with_any, equals_any, starts_with_any};
 use crate::text::header::{Header, HeaderRules};
@@ -52,7 +52,6 @@ pub fn continues_python_exception(line: &[u8]) -> bool {
     let has_marker = |marker: &&str| memchr::memmem::find(line, marker.as_bytes()).is_some();
     starts_with_any(line, &EXCEPTION_DETAILS)
         || starts_with_any(line, &CHAIN_LINES)
-        || line == TRACEBACK_QUOTE.as_bytes()
         || line.starts_with(b"  ") && VALIDATION_MARKERS.iter().any(has_marker)
 }
 

@@ -10,9 +10,8 @@ use crate::framing::stack_trace::{
 use crate::framing::{repeated_header, wrapped};
 use crate::scan::{find_any, is_blank};
 use crate::tables::records::{
-    CAUSE_PREFIXES, CAUSE_STEMS, GROUP_TRACEBACK, INCIDENT_STEMS, REMOTE_STEMS,
-    REMOTE_TRACEBACK_SUFFIX, START_UP_STEMS, SUPPRESSED_PREFIX, TRACEBACK, TRACEBACK_FRAME,
-    TRACEBACK_QUOTE, XML_LEVEL_TAGS, XML_TIME_TAG,
+    CAUSE_PREFIXES, CAUSE_STEMS, GROUP_TRACEBACK, INCIDENT_STEMS, REMOTE_STEMS, START_UP_STEMS,
+    SUPPRESSED_PREFIX, TRACEBACK, TRACEBACK_FRAME, TRACEBACK_QUOTE, XML_LEVEL_TAGS, XML_TIME_TAG,
 };
 use crate::tables::{equals_any, starts_with_any};
 use crate::text::header::parse_level_line;
@@ -136,11 +135,7 @@ impl TracePhase {
     pub fn is_ended_by(self, line: &[u8]) -> bool {
         match self {
             TracePhase::AfterFrames => may_start_trace(line),
-            TracePhase::InTraceback | TracePhase::AfterTraceback => {
-                is_traceback_start(line)
-                    || find_type_name(line)
-                        .is_some_and(|name| name.ends_with(REMOTE_TRACEBACK_SUFFIX.as_bytes()))
-            }
+            TracePhase::InTraceback | TracePhase::AfterTraceback => is_traceback_start(line),
             _ => false,
         }
     }

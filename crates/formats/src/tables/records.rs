@@ -143,9 +143,6 @@ pub const SUPPRESSED_PREFIX: &str = "Also: ";
 /// What encloses the traceback of another process in the message of a Python exception.
 pub const TRACEBACK_QUOTE: &str = r#"""""#;
 
-/// The end of the name of the exception that has such a traceback. It precedes the first `Traceback` of its error.
-pub const REMOTE_TRACEBACK_SUFFIX: &str = "RemoteTraceback";
-
 /// The frame that loguru marks as the one that has caught the exception.
 pub const MARKED_FRAME: &str = "> File \"";
 
@@ -161,8 +158,7 @@ pub const TRACE_STARTS: [&str; 7] = [
 ];
 
 /// Lines that continue a stack trace or a crash report of Python, Go, .NET, Rust or Node.
-pub const TRACE_LINES: [&str; 18] = [
-    TRACEBACK_QUOTE,
+pub const TRACE_LINES: [&str; 17] = [
     CHAIN_LINES[0],
     CHAIN_LINES[1],
     "created by ",
@@ -196,8 +192,7 @@ pub const ELIXIR_REPORT_LINES: [&str; 5] = [
 ];
 
 /// The ends of the names of exception types. A dotted name with the first may have a message of several lines.
-pub const EXCEPTION_SUFFIXES: [&str; 4] =
-    ["Exception", "Error", "Throwable", REMOTE_TRACEBACK_SUFFIX];
+pub const EXCEPTION_SUFFIXES: [&str; 3] = ["Exception", "Error", "Throwable"];
 
 /// The ends of further type names that can end a Python traceback.
 pub const TYPE_SUFFIXES: [&str; 6] = [

@@ -11,7 +11,7 @@ use crate::tables::{ends_with_any, equals_any};
 use crate::text::inner_time::{find_inner_time, is_in_trailing_pair, is_mentioned_column};
 use crate::text::syslog::{self, SyslogHeader};
 use crate::text::tokens::{Column, IdColumn, LevelColumn, skip_separators};
-use crate::text::user_column::ClientColumns;
+use crate::text::user_column::find_user_column;
 use crate::text::wrapper_header;
 use crate::time::suffix::SuffixRules;
 use crate::time::timestamp::{Date, Timestamp, Zone};
@@ -230,7 +230,8 @@ impl<'a> Header<'a> {
     /// Searches the first columns for one that starts with the event's timestamp. Returns whether it has a date.
     #[inline]
     fn find_time_column(&mut self, line: &'a [u8]) -> bool {
-        let bracket = skip_client_columns(line);
+        let bracket =
+            skip_client_columns(line).or_else(|| Some(find_user_column(line, self.rules)?.end + 1));
         let (mut index, first_column) = bracket.map_or((self.message_start, 0), |index| (index, 3));
         let (mut word_count, mut level, mut ids) = (0, None, None);
         for column_index in first_column..MAX_COLUMN_COUNT {
@@ -280,7 +281,7 @@ impl<'a> Header<'a> {
                     && (column_index == 0 || timestamp.date != Date::Absent);
             }
             let column = Column::parse(line, index);
-            index = find_user_after(line, &column, self.rules).map_or(column.end, |user| user.end);
+            index = column.end;
             self.take_qualified_level(line, &column, word_count);
             if let Some(found) = column
                 .find_level(column_index == 0)
@@ -369,19 +370,14 @@ impl<'a> Header<'a> {
             return;
         }
         let (mut word_count, mut is_first_word) = (0, true);
-        let (mut previous, mut user_end) = (None, None);
+        let mut previous = None;
         for column_index in 0..MAX_COLUMN_COUNT as u8 {
-            if let Some(end) = user_end.take() {
-                index = end;
-                continue;
-            }
             index = skip_separators(line, index);
             if matches!(line[index..], [] | [b'"', ..] | [b'{', b'"', ..]) {
                 return;
             }
             let column = Column::parse(line, index);
             index = column.end;
-            user_end = find_user_after(line, &column, self.rules).map(|user| user.end);
             if self.level.is_none() {
                 if (word_count == 0 && self.take_letter_level(line, &column, previous))
                     || self.take_level(line, &column, is_first_word, word_count == 0)
@@ -692,14 +688,6 @@ pub(super) fn skip_client_columns(line: &[u8]) -> Option<usize> {
     let end = skip_while(line, 0, |byte| byte.is_ascii_digit() || byte == b'.');
     (end <= MAX_ADDRESS_BYTES && line[0].is_ascii_digit() && line[end..].starts_with(b" - - ["))
         .then_some(end + b" - - ".len())
-}
-
-/// The user's name, if `column` of `line` is the dash that precedes it in an access line.
-#[inline]
-fn find_user_after(line: &[u8], column: &Column<'_>, rules: HeaderRules) -> Option<Range<usize>> {
-    (column.whole == b"-").then_some(())?;
-    Some(ClientColumns::find(line, rules)?.user)
-        .filter(|user| user.start == column.end + 1 && line[user.clone()] != *b"-")
 }
 
 /// A time of day counts only in the first columns, and a number since the epoch only in the first.

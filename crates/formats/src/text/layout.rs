@@ -11,7 +11,7 @@ use crate::tables::layouts::{self, COMMENT_PREFIX, RequestRow, Row};
 use crate::tables::levels::{LETTERS, RARE_LETTERS, SYMBOLS};
 use crate::text::header::HeaderRules;
 use crate::text::template::{Captures, Class, Slot, Template};
-use crate::text::user_column::ClientColumns;
+use crate::text::user_column::find_user_column;
 use crate::{Level, Role};
 use bumpalo::Bump;
 use std::ops::Range;
@@ -216,10 +216,10 @@ pub fn add_request_fields<'a>(
             .unwrap_or(end);
     }
     // The rows match backwards, so they split a user's name at its spaces.
-    if let Some(ClientColumns { client, user }) = ClientColumns::find(line, rules) {
+    if let Some(user) = find_user_column(line, rules) {
         for (slot, value) in &mut captures {
             match slot.names[..] {
-                ["client"] => *value = &line[client.clone()],
+                ["client"] => *value = &line[..user.start - " - ".len()],
                 ["user"] => *value = &line[user.clone()],
                 _ => {}
             }

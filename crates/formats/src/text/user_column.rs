@@ -6,56 +6,28 @@ use crate::scan::skip_while;
 use crate::text::header::HeaderRules;
 use foldhash::HashSet;
 use memchr::memmem;
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::ops::Range;
 
-const SEPARATOR: &[u8] = b" - ";
-
-pub struct ClientColumns {
-    pub client: Range<usize>,
-    /// All text between the dash after `client` and the timestamp.
-    pub user: Range<usize>,
+/// The user of `line`, unless the line or the file's `rules` show that the text there is not just a user's name.
+#[inline]
+pub fn find_user_column(line: &[u8], rules: HeaderRules) -> Option<Range<usize>> {
+    find_text_before_time(line)
+        .filter(|user| !rules.has_columns_before_time && !has_several_columns(&line[user.clone()]))
 }
 
-impl ClientColumns {
-    /// The columns of `line`, unless the line or the file's `rules` show that `user` is not just a user's name.
-    #[inline]
-    pub fn find(line: &[u8], rules: HeaderRules) -> Option<ClientColumns> {
-        let columns = ClientColumns::split(line)?;
-        (!rules.has_columns_before_time && !has_several_columns(&line[columns.user.clone()]))
-            .then_some(columns)
-    }
-
-    #[inline]
-    fn split(line: &[u8]) -> Option<ClientColumns> {
-        let (before, quoted) = line.split_at(memchr::memchr(b'"', line)?);
-        let time_start = memchr::memrchr_iter(b'[', before).find(|&index| {
-            before[..index].ends_with(b" ")
-                && matches!(
-                    before[index + 1..],
-                    [b'0'..=b'9', _, b'/', ..] | [b'0'..=b'9', _, _, _, b'-', ..]
-                )
-        })?;
-        let columns = &before[..time_start - 1];
-        let mut candidates = memmem::find_iter(columns, SEPARATOR).map(|end| ClientColumns {
-            client: memchr::memrchr(b' ', &columns[..end]).map_or(0, |space| space + 1)..end,
-            user: end + SEPARATOR.len()..columns.len(),
-        });
-        let found = candidates.find(|ClientColumns { client, user }| {
-            let client = &line[client.clone()];
-            // The name of a logger has the form of a host's.
-            is_address(client) || client.contains(&b'.') && !line[user.clone()].contains(&b' ')
-        })?;
-        let method_end = skip_while(quoted, 1, |byte| byte.is_ascii_uppercase());
-        let has_method = method_end > 1 && quoted.get(method_end) == Some(&b' ');
-        (has_method || found.client.start == 0 && before.ends_with(b"] ")).then_some(found)
-    }
-}
-
-fn is_address(word: &[u8]) -> bool {
-    matches!(word, b"unix:" | b"localhost")
-        || str::from_utf8(word)
-            .is_ok_and(|word| word.parse::<IpAddr>().is_ok() || word.parse::<SocketAddr>().is_ok())
+/// All text between the dash after the address that starts `line` and the timestamp.
+#[inline]
+fn find_text_before_time(line: &[u8]) -> Option<Range<usize>> {
+    let is_address_byte = |byte: u8| byte.is_ascii_hexdigit() || matches!(byte, b'.' | b':');
+    let address_end = skip_while(line, 0, is_address_byte);
+    let rest = line[address_end..].strip_prefix(b" - ")?;
+    let address = str::from_utf8(&line[..address_end]).ok()?;
+    address.parse::<IpAddr>().ok()?;
+    let columns = rest[..memchr::memchr(b'"', rest)?].strip_suffix(b"] ")?;
+    let (user, time) = columns.split_at(memmem::rfind(columns, b" [")?);
+    let start = line.len() - rest.len();
+    (time.get(4) == Some(&b'/')).then_some(start..start + user.len())
 }
 
 /// Whether `text` has a dash for an absent value, a group in brackets, or an ID beside another word.
@@ -74,10 +46,10 @@ pub fn has_columns_before_time(lines: &[&[u8]]) -> bool {
     let (mut line_count, mut anonymous_count, mut custom_count) = (0, 0, 0);
     let (mut ids, mut has_repetition) = (HashSet::default(), false);
     for line in lines {
-        let Some(columns) = ClientColumns::split(line) else {
+        let Some(range) = find_text_before_time(line) else {
             continue;
         };
-        let (user, rest) = line[columns.user.start..].split_at(columns.user.len());
+        let (user, rest) = line[range.start..].split_at(range.len());
         line_count += 1;
         anonymous_count += usize::from(user == b"-");
         custom_count += usize::from(has_several_columns(user));

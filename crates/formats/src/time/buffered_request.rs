@@ -35,8 +35,12 @@ pub fn find_buffered_time<'a>(
     let remaining_time = fields.iter().find_map(|field| match field.name {
         b"duration_ms" => (str::from_utf8(field.value).ok()?.parse::<u32>().ok())
             .map(|milliseconds| Micros::from(milliseconds) * 1_000),
-        // nginx writes seconds with three decimals, and Apache a whole number.
-        b"request_time" | b"rt" => matches!(field.value, [.., b'.', _, _, _]).then_some(0),
+        // Apache writes whole seconds, and nginx decimals.
+        b"request_time" | b"rt" => {
+            let is_whole = matches!(field.value, [b'1'..=b'9', ..])
+                && field.value.iter().all(u8::is_ascii_digit);
+            (!is_whole).then_some(0)
+        }
         _ => None,
     })?;
     let time = (clock.peek_time(timestamp)).filter(|_| timestamp.zone != Zone::Absent)?;

@@ -274,3 +274,19 @@ fn exception_whose_message_starts_with_a_level_continues_its_record() {
         "the exception starts an event"
     );
 }
+
+#[test]
+#[should_panic(expected = "the frames are another event")]
+fn known_issue_2668_a_labelled_message_of_two_lines_keeps_its_frames() {
+    let events = read("Failed: Error: first\nsecond\n    at run (/a.js:1:2)\n");
+    assert_eq!(events.len(), 1, "the frames are another event");
+}
+
+#[test]
+#[should_panic(expected = "the stack trace is another event")]
+fn known_issue_2670_a_sentence_with_a_quoted_request_keeps_its_stack_trace() {
+    let record = "2024-03-05 10:00:01.100 INFO \"GET /prices HTTP/1.1\" failed with 503";
+    let stack_trace = "java.io.IOException: closed\n\tat a.B.c(B.java:7)";
+    let events = read(format!("{record}\n{stack_trace}\n"));
+    assert_eq!(events.len(), 1, "the stack trace is another event");
+}
