@@ -25,3 +25,6 @@ both stall while the backoff applies, the query takes up to 2 s longer, and 8 s 
 
 **Tests.** `hedged_attempt_does_not_subscribe_again`, `late_deliveries_suspend_subscriptions` and `hedges_back_off_while_the_client_s_link_is_congested` in the simulation, and
 `network/deliveries_congest_slow_client_link.py`. That script fails if two of three queries have no answer after the link has carried five times their page. It did in 2 of 2 runs without the fix, and in 0 of 3 with it.
+
+**Open again.** Once it judged bytes, the script failed in a run of the whole suite on the fixed code: two of three queries had no answer after 70 s and 8.8 MB. So the fix only made the bug rarer, and the looser script had hidden that.
+The script is unchanged, and is now expected to fail at times. Left to try: no hedge while the client receives any bytes of its query, or no deliveries at all, which showed no gain in time.

@@ -137,14 +137,18 @@ impl DeletionView {
         });
         let get_hole = |log: &DeletedLog| {
             let (lost, [older_start, newer_start]) = (log.details.lost_window?, *starts);
+            let is_older_by_write = older.content.generation.modified <= lost.until;
             // The lost end of a file lies after that file, unless the file has got later events since.
             let is_between = match log.details.is_start_kept {
-                true if log.window.since == older_start => {
-                    older.get_known_window(scan_cache).until <= lost.until
-                }
+                true if log.window.since == older_start => match older.get_outline() {
+                    Some(_) => older.get_known_window(scan_cache).until <= lost.until,
+                    None => is_older_by_write,
+                },
                 true if log.window.since == newer_start => false,
+                // A late first line can date `older` before a file that precedes it, but not its last write.
                 _ => {
                     older_start < lost.since
+                        && is_older_by_write
                         && (lost.since < newer_start || lost.until <= newer_start.saturating_add(1))
                 }
             };
