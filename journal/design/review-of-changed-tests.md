@@ -155,7 +155,7 @@ A model that did not write them read these, and ran nothing.
 
 ## The tests that changed after 260c3266
 
-A model that did not write them read these, and ran nothing, so the edits are untested. It also read seven files that had lost lines between 7a553fae and 260c3266.
+A model that did not write them read these up to 0c1aff52, and ran nothing, so the edits are untested. It also read seven files that had lost lines between 7a553fae and 260c3266.
 
 ### Looser
 
@@ -166,6 +166,7 @@ A model that did not write them read these, and ran nothing, so the edits are un
 | limits/long_traces_leave_span_query_without_range.py (2624, open) | The tester's has no `varies`. With `varies: race`, any outcome passes, a failed set-up too. It judges bytes, 25 reads against 10, so the bug has lost its expected failure for no reason | Remove that line |
 | limits/export_keeps_link_memory.py (2621, open) | The same, with `varies: latency`. Its bug now shows only in some runs, so the line is needed, but no test is expected to fail | Add a `known_issue_2621_…` to the simulation: the test of 2625 with a client that keeps reading |
 | limits/stopped_export_keeps_link_memory.py (2625, fixed) | The added `varies: latency` only prints a recurrence. The simulation's test covers the protocol, but no real pipe | Use `varies: race`, and raise `RuntimeError` if the same query is not complete after `export.kill()` |
+| recorded/listed_log_loses_group_with_large_list.py (2772, fixed) | The tester's `varies: race` became `latency`, since a loaded machine can exceed the stop's 2 s. So a leak of a group's lines is only printed, and no other test covers the stop | Restore `race`, and raise `RuntimeError` if the script leaks and `stop_agent` took 2 s or more |
 | log_records/tests.rs, the random history (1968) | The new loss replaces an idle step, and a loss lasts until the history ends. So about a third fewer steps check that there is no false gap: 2.9 of 12, from 4.4 | Run each seed twice, with the arm `10 if has_regrowth` |
 | first_errors.rs, `undecided_traceparent_is_a_gap_in_timelines_and_groups` | In four of six cases, `--by` may have any number of gaps of first errors, on any path, or none. Before, the set of paths was exact | Give each case its expected paths of `error_gaps`, and compare them and those of `parent_gaps` with `assert_eq!` |
 | first_errors.rs, `cleanup_is_not_taken_for_a_recovery` | For events 3 ms apart under the default bound, any further candidate passes, and the groups and gaps are not checked. Two exact variants were added | Give each case its exact candidates for that variant |
@@ -176,12 +177,13 @@ A model that did not write them read these, and ran nothing, so the edits are un
 | --- | --- |
 | recovery.rs, `SUCCESS_HINT` | Stricter: a number or `true` counts only as a status |
 | exhaustive.rs (2481) | As strict. Both verdicts use the same 2 ms, which the manual states |
-| network/deliveries_congest_slow_client_link.py (2521) | Stricter: it can now fail CI. One congested query of three, or failures below 7.5 MB, count as a failed set-up, which passes |
+| network/deliveries_congest_slow_client_link.py (2521) | Stricter only once its bug is fixed. That is open again, so any outcome passes, as before. One congested query of three, or failures below 7.5 MB, count as a failed set-up |
 | fleet/plan.py | As strict. The logs and queries are the same, and the agents now have the clocks that wrote the logs. Certainty and first errors are not comparable with earlier runs |
 | bench/src/connection.rs | As strict. Each revision is still digested and timed at its summary, and the load follows a fixed schedule. Its latencies lack the benchmark's own hashing, so a gain over an earlier run is partly the benchmark's |
-| crates/formats/tests | Stricter. 2234's test became an ordinary one with more cases, and the snapshots only gain lines. The changes for 1310, 1779 and 2233 were undone |
+| crates/formats/tests | Stricter. 2234's test became an ordinary one with more cases, and the snapshots only gain lines. The changes for 1310, 1779 and 2233 were undone. The new inputs of the reopened bugs 2666 and 2668 to 2670 now record wrong output |
+| The undoing of 2004 and of a part of 2261 | As at 260c3266. The new test of 2004 went with its code, and both scripts are expected to fail again |
 | traces/upgrade_hides_deleted_gap_of_renamed_service.py (2795) | As strict as the tester's. It takes the service's name from the tested build |
-| The other scripts of the testers | Equal to the originals, except for three docstrings |
+| The other copied scripts of the testers | Equal to the originals, except for three docstrings |
 | The rest of first_errors.rs | As strict, for the rule that a timeline has a mark and no gap (1686). The oracle's test lost the missing gap with that rule, and gained the unfounded one |
 | known_issues.rs | Stricter: its test moved to first_errors.rs with the same assertion, and must pass |
 | certainty.rs | Stricter: the damaged record must be `partial`, and 1258's test must pass. The new wait for the peer's list leaves out only the open bug 1964, which has a script |
