@@ -18,3 +18,4 @@ All senders ask the registrars in one order, and the first used its own clock. I
 
 A registrar that is down or runs 0.4.0 counts as agreeing with the asker, so a healthy proposer never follows one wrong clock. Of three registrars, a wrong first one beside one that is down still prevails: two clocks have no majority.
 The question runs beside the first phase, and ends once a majority agrees, so a healthy fleet waits no longer.
+If the majority that has answered disagrees, the others get 300 ms more. The first version waited 2 s for them, longer than a sender's hedge of 1.5 s, so proposers preempted each other ([bug 2846](../bugs/bug-2846-skewed-registrar-delays-changes.md)).

@@ -98,6 +98,11 @@ pub fn check_restored_registry(deployment: &Deployment) -> anyhow::Result<()> {
             "warning: --dir is from a backup, and the inventory file adds or changes pool {name:?}; check that the file is current"
         );
     }
+    for name in (old.pools.keys()).filter(|name| !new.pools.contains_key(*name)) {
+        eprintln!(
+            "warning: --dir is from a backup, and the inventory file removes pool {name:?}; check that the file is current"
+        );
+    }
     if old.registrars != new.registrars {
         eprintln!(
             "warning: --dir is from a backup, and the inventory file replaces the registrars {:?} with {:?}; check that the file is current",

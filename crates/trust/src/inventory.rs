@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 /// Follows the revocations, where release 0.2.0 has nothing and ignores what it finds. The indexes of the pending
-/// nodes come after it, and then each node's [`Node::enrolled`], the [`Registry`], and its `removed_pools`.
+/// nodes come after it, and then each node's [`Node::enrolled`], the [`Registry`], and its `removed_pool_settings`.
 const CONTENT_VERSION: u8 = 2;
 
 /// The nodes that should exist. Times are microseconds since the Unix epoch.
@@ -108,8 +108,8 @@ impl SignedInventory {
         let enrolment_times = Vec::from_iter(inventory.nodes.iter().map(|node| node.enrolled));
         let sections = (content, pending_indexes, enrolment_times);
         let bytes = match &inventory.registry {
-            Some(registry) if !registry.removed_pools.is_empty() => {
-                let sections = (sections, registry, &registry.removed_pools);
+            Some(registry) if !registry.removed_pool_settings.is_empty() => {
+                let sections = (sections, registry, &registry.removed_pool_settings);
                 sign_value(Purpose::Inventory, &sections, key)
             }
             Some(registry) => sign_value(Purpose::Inventory, &(sections, registry), key),
@@ -139,7 +139,7 @@ impl SignedInventory {
         }
         inventory.registry = take_section(&mut rest).map(|registry| {
             Arc::new(Registry {
-                removed_pools: take_section(&mut rest).unwrap_or_default(),
+                removed_pool_settings: take_section(&mut rest).unwrap_or_default(),
                 ..registry
             })
         });

@@ -19,18 +19,18 @@ pub struct Registry {
     /// The nodes of the first inventory with registrars. Every roster starts with them.
     pub founder_count: u32,
     pub pools: BTreeMap<String, Pool>,
-    /// Each removed pool that may have members. An inventory that 0.4.0 has signed has none.
+    /// The last [`Pool::settings`] of each removed pool that may have members. An inventory that 0.4.0 has signed has none.
     #[serde(skip)]
-    pub removed_pools: BTreeMap<String, Pool>,
+    pub removed_pool_settings: BTreeMap<String, String>,
 }
 
 impl Registry {
-    /// Replaces the pools. One that was removed before is dropped if it is not `in_use`.
+    /// Replaces the pools. The settings of one that was removed before are dropped if it is not `in_use`.
     pub fn set_pools(&mut self, pools: BTreeMap<String, Pool>, in_use: impl Fn(&str) -> bool) {
         let earlier_pools = std::mem::replace(&mut self.pools, pools);
-        let removed = &mut self.removed_pools;
+        let removed = &mut self.removed_pool_settings;
         removed.retain(|name, _| in_use(name));
-        removed.extend(earlier_pools);
+        removed.extend(earlier_pools.into_iter().map(|it| (it.0, it.1.settings)));
         removed.retain(|name, _| !self.pools.contains_key(name));
     }
 }
@@ -134,18 +134,10 @@ impl Inventory {
         self.registry.as_ref()?.pools.get(name)
     }
 
-    /// Also finds a removed pool that may have members.
-    pub fn find_member_pool(&self, name: &str) -> Option<&Pool> {
-        (self.find_pool(name)).or_else(|| self.registry.as_ref()?.removed_pools.get(name))
-    }
-
-    pub fn has_removed_pools(&self) -> bool {
-        (self.registry.as_ref()).is_some_and(|registry| !registry.removed_pools.is_empty())
-    }
-
     /// The [`Pool::settings`] that the members of the pool `name` run with, also after its removal.
     pub fn find_pool_settings(&self, name: &str) -> Option<&String> {
-        self.find_member_pool(name).map(|pool| &pool.settings)
+        (self.find_pool(name).map(|pool| &pool.settings))
+            .or_else(|| self.registry.as_ref()?.removed_pool_settings.get(name))
     }
 
     /// What to tell of the credential of `node`, which ends at `expiry`, within [`crate::EXPIRY_NOTICE_PERIOD`]. A pool's

@@ -88,15 +88,6 @@ impl Fleet {
         Proposal::Charter(charter.as_bytes().to_vec())
     }
 
-    fn change_registry(&mut self, change: impl FnOnce(&mut Registry)) {
-        let mut inventory = (*self.roster.as_ref().unwrap().charter.inventory).clone();
-        inventory.serial += 1;
-        change(Arc::make_mut(inventory.registry.as_mut().unwrap()));
-        let charter = self.authority.sign_inventory(inventory, Revocations::new());
-        self.submit_proposal(Proposal::Charter(charter.as_bytes().to_vec()), Some(true))
-            .unwrap();
-    }
-
     fn get_inventory(&self) -> &Inventory {
         &self.roster.as_ref().unwrap().inventory
     }
@@ -282,38 +273,6 @@ fn each_request_leads_from_each_state_to_the_expected_one() {
                     );
                 }
             }
-        }
-    }
-}
-
-/// Bug 2678.
-#[test]
-fn member_of_a_removed_pool_departs_by_its_last_rules() {
-    for request in [Request::Leave, Request::ReconcileAbsent] {
-        for (is_ephemeral, has_label) in [(true, false), (true, true), (false, false)] {
-            let (mut fleet, machine) = create_fleet_in_state(State::Active, is_ephemeral);
-            let label = has_label.then(|| ("region".into(), "eu".into()));
-            fleet.change_registry(|registry| {
-                registry.pools.get_mut("web").unwrap().labels.extend(label);
-            });
-            fleet.change_registry(|registry| {
-                let pools = [("web2".into(), registry.pools["web"].clone())];
-                registry.set_pools(pools.into(), |_| true);
-            });
-            let proposal = fleet.build_proposal(&machine, request);
-            if is_ephemeral {
-                let error = fleet.submit_proposal(proposal.clone(), Some(false));
-                assert!(error.unwrap_err().0.contains("upgrade all registrars"));
-            }
-            fleet.submit_proposal(proposal, Some(true)).unwrap();
-            let expected = if is_ephemeral {
-                State::Terminated
-            } else {
-                State::Retired
-            };
-            assert_eq!(fleet.get_state(&machine), expected);
-            let has_returned = fleet.submit_request(&machine, Request::Update).is_ok();
-            assert_eq!(has_returned, is_ephemeral && !has_label);
         }
     }
 }

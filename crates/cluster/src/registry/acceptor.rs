@@ -7,10 +7,12 @@ use insitu_protocol::runtime::JobKind;
 use insitu_trust::{Ballot, Batch, Decision, Roster, TrustError, Visibility, write_atomically};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 use tokio::sync::OwnedMutexGuard;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 const BALLOT_FILE_NAME: &str = "registrar-ballot";
+const WRITE_RETRY_PERIOD: Duration = Duration::from_secs(5);
 
 impl Context {
     pub(super) fn is_active(&self) -> bool {
@@ -56,6 +58,19 @@ impl Context {
         });
         let log_error = |error: &_| tracing::error!(%error, "this registrar cannot vote");
         write.await.inspect_err(log_error)
+    }
+
+    /// After a failed write, rewrites the last stored state until that succeeds, so that `status` shows a repair. Never returns.
+    pub(super) async fn retry_failed_writes(&self) {
+        let acceptor = &self.get_state().acceptor;
+        loop {
+            sleep(WRITE_RETRY_PERIOD).await;
+            let is_unstored = acceptor.unstored_since.lock().is_some();
+            if is_unstored && let Ok(guard) = acceptor.state.clone().try_lock_owned() {
+                let state = guard.clone();
+                let _ = self.store_ballot_state(guard, state).await;
+            }
+        }
     }
 
     pub(super) async fn decide_batch(

@@ -7,10 +7,14 @@ use insitu_protocol::runtime::run_until;
 use insitu_query::Micros;
 use insitu_query::time::SECOND;
 use insitu_trust::count_majority;
-use tokio::time::{Instant, sleep};
+use std::time::Duration;
+use tokio::time::{Instant, sleep_until};
 
 /// A clock agrees with this node's if it differs by at most this much plus the round trip.
 const OFFSET_TOLERANCE: Micros = SECOND;
+/// The wait for the other clocks once a majority has answered. It delays a ballot, so it must stay far below the
+/// delay after which a sender asks the next registrar, whose ballot would preempt it.
+const MINORITY_TIMEOUT: Duration = Duration::from_millis(300);
 
 impl Context {
     /// The median of the registrars' clocks minus this node's clock. A registrar that states no time counts as 0.
@@ -19,22 +23,26 @@ impl Context {
         let registrars = inventory.list_registrars();
         let (started, mut offsets) = (Instant::now(), Vec::new());
         let mut responses = self.call_nodes(registrars, &RegistryRequest::GetTime);
-        let gather = async {
-            while offsets.iter().filter(|&&it| it == 0).count() < count_majority(registrars.len())
-                && let Some((_, response)) = responses.next().await
-            {
-                let offset = match response {
-                    Some(RegistryResponse::Time(time)) => {
-                        time.saturating_sub(self.0.runtime.get_time())
-                    }
-                    _ => 0,
-                };
-                let tolerance = OFFSET_TOLERANCE + started.elapsed().as_micros() as Micros;
-                let is_proven = offset.saturating_abs() > tolerance;
-                offsets.push(if is_proven { offset } else { 0 });
+        let majority = count_majority(registrars.len());
+        let (mut deadline, mut answer_count) = (started + PHASE_TIMEOUT, 0);
+        while offsets.iter().filter(|&&it| it == 0).count() < majority
+            && let Some(Some((_, response))) =
+                run_until(responses.next(), sleep_until(deadline)).await
+        {
+            answer_count += usize::from(response.is_some());
+            if answer_count >= majority {
+                deadline = deadline.min(Instant::now() + MINORITY_TIMEOUT);
             }
-        };
-        run_until(gather, sleep(PHASE_TIMEOUT)).await;
+            let offset = match response {
+                Some(RegistryResponse::Time(time)) => {
+                    time.saturating_sub(self.0.runtime.get_time())
+                }
+                _ => 0,
+            };
+            let tolerance = OFFSET_TOLERANCE + started.elapsed().as_micros() as Micros;
+            let is_proven = offset.saturating_abs() > tolerance;
+            offsets.push(if is_proven { offset } else { 0 });
+        }
         offsets.resize(registrars.len(), 0);
         offsets.sort_unstable();
         offsets.get(offsets.len() / 2).copied().unwrap_or(0)

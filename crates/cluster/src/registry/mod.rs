@@ -32,7 +32,7 @@ use futures::future::{BoxFuture, join5};
 use futures::stream::FuturesUnordered;
 use insitu_protocol::WireError;
 use insitu_protocol::registry::{RegistryRequest, RegistryResponse, send_registry_request};
-use insitu_protocol::runtime::{JobKind, run_blocking};
+use insitu_protocol::runtime::{JobKind, run_blocking, run_until};
 use insitu_trust::{FIRST_ROSTER_SERIAL, Inventory, TrustError, TrustStore, Verifier};
 use std::sync::Arc;
 use std::time::Duration;
@@ -69,7 +69,7 @@ pub(crate) async fn run_registry_tasks(resources: &Arc<Resources>) {
                 *recovery_start.lock() = Some(Instant::now());
                 context.recover(agent_start).await;
                 *recovery_start.lock() = None;
-                context.propose_changes().await;
+                run_until(context.propose_changes(), context.retry_failed_writes()).await;
             }
         };
         let member = context.maintain_membership();

@@ -175,12 +175,7 @@ impl Context {
         mut batch: Batch,
     ) -> Option<(Batch, Decision, Vec<Result<(), TrustError>>)> {
         let mut allows_level_4 = false;
-        // A charter in the batch may remove the pool of a later leave.
-        let has_several = batch.proposals.len() > 1;
-        if batch.proposals.iter().any(|it| {
-            it.may_need_level_4(inventory)
-                || (has_several && base.is_some() && matches!(it, Proposal::Charter(_)))
-        }) {
+        if (batch.proposals.iter()).any(|it| matches!(it, Proposal::Operator(_))) {
             // A registrar of 0.4.0 may answer before an upgraded majority.
             let mut answer_count = 0;
             let read_consent = |_: &str, response| {

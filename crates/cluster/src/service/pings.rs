@@ -520,7 +520,9 @@ pub(super) async fn answer_pings(resources: &Resources, peer: &str, mut wire: Wi
         let (mut gossip, needs_ping) = exchange.answer_ping(ping.gossip);
         if let Some((records, update)) = resources.log_records.as_ref().zip(update) {
             let inventory = resources.verifier.get_inventory();
-            let key_hash = inventory.find_node(peer).map(|node| {
+            // An expected member's first ping precedes its admission, so its key is unknown.
+            let node = inventory.find_node(peer).filter(|node| !node.is_expected());
+            let key_hash = node.map(|node| {
                 node.get_key()
                     .map_or(0, |key| xxhash_rust::xxh3::xxh3_64(key))
             });

@@ -62,21 +62,16 @@ pub async fn leave_pool(state_directory: &Path) -> anyhow::Result<ExitStatus> {
         client.submit_proposal(update, REGISTRAR_TIMEOUT).await?;
     }
     let pool = node.enrolment.as_ref().map_or("", |it| &it.pool);
-    // Unlike a termination, a retirement does not record that the machine still has to shut down. A registrar of
-    // release 0.4.0 retires the member of any removed pool.
-    let is_pool_removed = inventory.find_pool(pool).is_none();
+    // Unlike a termination, a retirement does not record that the machine still has to shut down.
     let end = get_current_time()
-        + if is_ephemeral(&inventory, pool) && !is_pool_removed {
+        + if is_ephemeral(&inventory, pool) {
             0
         } else {
             SHUTDOWN_DURATION
         };
     let proposal = Proposal::build_leave(node, end, &credential)?;
     client.submit_proposal(proposal, REGISTRAR_TIMEOUT).await?;
-    match is_pool_removed {
-        true => println!("node {name:?} has left the removed pool {pool:?}"),
-        false => println!("node {name:?} is {}", describe_removal(&inventory, pool)),
-    }
+    println!("node {name:?} is {}", describe_removal(&inventory, pool));
     Ok(ExitStatus::Complete)
 }
 
@@ -99,9 +94,7 @@ async fn is_disk_copy(client: &RegistryClient, node: &Node, state_directory: &Pa
 }
 
 fn is_ephemeral(inventory: &Inventory, pool: &str) -> bool {
-    inventory
-        .find_member_pool(pool)
-        .is_some_and(|it| it.is_ephemeral)
+    inventory.find_pool(pool).is_some_and(|it| it.is_ephemeral)
 }
 
 fn describe_removal(inventory: &Inventory, pool: &str) -> &'static str {

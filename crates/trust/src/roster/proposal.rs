@@ -8,8 +8,8 @@ use crate::signature::{
 };
 use crate::token::TokenGrant;
 use crate::{
-    Credential, Enrolment, Inventory, JoinToken, MemberState, Node, OPERATOR_USER, Pool,
-    SignedInventory, Signer, Termination, TrustError, request,
+    Credential, Enrolment, JoinToken, MemberState, Node, OPERATOR_USER, SignedInventory, Signer,
+    Termination, TrustError, request,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::HashSet;
@@ -37,8 +37,7 @@ pub enum Proposal {
         claim: NodeClaim,
         attestations: Vec<Attestation>,
     },
-    /// As the first of a batch: a terminated node can be retired, a machine that has not joined never is by its absence,
-    /// and the members of a removed pool depart by its last rules.
+    /// As the first of a batch: a terminated node can be retired, and a machine that has not joined never is by its absence.
     Level4Rules,
 }
 
@@ -107,12 +106,6 @@ impl LogRange {
 }
 
 impl Proposal {
-    /// Whether [`Proposal::Level4Rules`] can change its result in the change after `inventory`.
-    pub fn may_need_level_4(&self, inventory: &Inventory) -> bool {
-        matches!(self, Proposal::Operator(_))
-            || (matches!(self, Proposal::Leave(_)) && inventory.has_removed_pools())
-    }
-
     pub fn build_join(applicant: &Applicant, token: &JoinToken) -> Result<Proposal, TrustError> {
         let key = parse_private_key(&token.credential.private_key)?;
         Ok(Proposal::Join {
@@ -461,7 +454,7 @@ impl Draft<'_> {
     pub(super) fn build_removal(&self, index: u32, time: i64, has_left: bool) -> Operation {
         let node = &self.inventory.nodes[index as usize];
         let end = self.compute_end(node, time);
-        let pool = (node.enrolment.as_ref()).and_then(|it| self.find_departure_pool(&it.pool));
+        let pool = (node.enrolment.as_ref()).and_then(|it| self.inventory.find_pool(&it.pool));
         match pool.is_some_and(|pool| pool.is_ephemeral)
             || (self.has_level_4_rules && node.is_expected())
         {
@@ -471,14 +464,6 @@ impl Draft<'_> {
                 has_left,
             },
             false => Operation::Retire { index, end },
-        }
-    }
-
-    /// The pool whose rules apply to the departure of a member of pool `name`.
-    fn find_departure_pool(&self, name: &str) -> Option<&Pool> {
-        match self.has_level_4_rules {
-            true => self.inventory.find_member_pool(name),
-            false => self.inventory.find_pool(name),
         }
     }
 
@@ -556,7 +541,7 @@ impl Draft<'_> {
                 unknown,
             } => (pool, absent, unknown),
         };
-        let Some(settings) = self.find_departure_pool(&pool) else {
+        let Some(settings) = self.inventory.find_pool(&pool) else {
             return refuse(format!("the registrars know no pool {pool:?}"));
         };
         if request.groups.is_some() || !settings.operators.contains(user) {

@@ -24,7 +24,7 @@ impl Batch {
             matches!(
                 proposal,
                 Proposal::Join { .. } | Proposal::Leave(_) | Proposal::Attested { .. }
-            ) && !base.is_some_and(|base| proposal.may_need_level_4(&base.inventory))
+            )
         };
         if self.proposals.iter().all(has_equal_rules) {
             return vec![None; self.proposals.len()];
@@ -36,8 +36,8 @@ impl Batch {
             let operations = draft.judge_proposal(proposal)?;
             draft.check_proposal(proposal)?;
             draft.has_level_4_rules = false;
-            if proposal.may_need_level_4(&draft.inventory)
-                && draft.judge_proposal(proposal).ok().as_ref() != Some(&operations)
+            if matches!(proposal, Proposal::Operator(_))
+                && draft.judge_proposal(proposal)? != operations
             {
                 if !allows_level_4 {
                     return refuse(
@@ -104,16 +104,6 @@ impl Draft<'_> {
         };
         if (self.find_node(name)).is_some_and(|(_, node)| node.retired.is_some()) {
             return refuse(format!("node {name:?} is retired"));
-        }
-        // An admission takes its labels from the pool, and a filter on a lost label would skip the node.
-        if let Some(enrolment) = &record.node.enrolment
-            && self.inventory.find_pool(&enrolment.pool).is_none()
-            && !record.node.labels.is_empty()
-        {
-            return refuse(format!(
-                "node {name:?} cannot return without the labels of pool {:?}, which is removed; replace the machine, or restore the pool",
-                enrolment.pool
-            ));
         }
         let max_node_count = postcard::from_bytes(rest).unwrap_or_default();
         (record.node.enrolment.iter())
