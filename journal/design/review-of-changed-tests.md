@@ -171,6 +171,9 @@ A model that did not write them read these up to 0c1aff52, and ran nothing, so t
 | first_errors.rs, `undecided_traceparent_is_a_gap_in_timelines_and_groups` | In four of six cases, `--by` may have any number of gaps of first errors, on any path, or none. Before, the set of paths was exact | Give each case its expected paths of `error_gaps`, and compare them and those of `parent_gaps` with `assert_eq!` |
 | first_errors.rs, `cleanup_is_not_taken_for_a_recovery` | For events 3 ms apart under the default bound, any further candidate passes, and the groups and gaps are not checked. Two exact variants were added | Give each case its exact candidates for that variant |
 
+The edits of recovery.rs, spans.rs, log_records/tests.rs and the scripts of 2624 and 2772 were then made. Those of 2621, 2625 and first_errors.rs were not.
+The loop around 2481's trigger stays, since that fix allows for 2 ms and a loaded machine can take longer.
+
 ### Others
 
 | Change | Verdict |

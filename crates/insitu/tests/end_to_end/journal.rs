@@ -246,7 +246,7 @@ fn write_traces_to_two_sockets(journald: &Journald, trace_count: u64) {
 }
 
 /// Whether the journal dates a `failed` line before the `retry` that preceded it. journald reads its clock before
-/// it reads a socket, and a line can arrive between them (bug 2481).
+/// it reads a socket, and a line can arrive between them (bug 2481). A loaded machine can exceed the 2 ms allowed for that.
 fn has_line_dated_before_its_write(journald: &Journald) -> bool {
     let entries = run_journalctl(&journald.get_directory()).unwrap();
     let list_times = |prefix: &str, field: &str| -> Vec<u64> {

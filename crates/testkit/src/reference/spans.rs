@@ -187,6 +187,7 @@ impl SpanBound<'_> {
             && self.allowed.spans.iter().any(|(other, events)| {
                 self.allowed.proves_call(Call::Ancestor, name, *other)
                     && events.iter().any(|event| event.resolution >= SECOND)
+                    && self.allowed.find_extent(*other).is_some()
             });
         let verdict = verdict.map(|verdict| if may_exceed_range { Possible } else { verdict });
         verdict.filter(|_| is_match)

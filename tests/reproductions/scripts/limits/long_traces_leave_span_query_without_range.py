@@ -5,7 +5,6 @@ Each of 60 workers logs 30,000 events under one trace ID throughout the window, 
 """
 
 # seconds: 45
-# varies: race
 
 import os
 import time

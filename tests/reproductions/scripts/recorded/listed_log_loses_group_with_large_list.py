@@ -5,7 +5,7 @@ up. The control has 7 grouped files.
 """
 
 # seconds: 35
-# varies: latency
+# varies: race
 
 import os
 import shutil
@@ -35,11 +35,15 @@ def check_behaviour(is_control):
         cluster.append_lines(NODE, lines, "payments/cards.log")
         assert cluster.run_query("stats", "authorized").count["total"] == LINE_COUNT
         time.sleep(5)
+        stop_start = time.monotonic()
         cluster.stop_agent(NODE, signal.SIGTERM)
+        stop_seconds = time.monotonic() - stop_start
         os.rename(cluster.get_log_path(NODE, "payments/cards.log"), cluster.get_log_path(NODE, "archive/saved.log"))
         shutil.rmtree(f"{cluster.root}/state/{NODE}")
         cluster.start_agents([NODE])
         result = cluster.run_query("search", "authorized", user="limited")
+    if result.records and stop_seconds >= 2:
+        raise RuntimeError(f"the stop took {stop_seconds:.1f} s, so no keeper has answered in time")
     return not result.records, f"the user of `default` finds {result.count['total']} of {LINE_COUNT} lines"
 
 

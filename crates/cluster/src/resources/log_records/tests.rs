@@ -108,7 +108,7 @@ impl Fleet {
 
 #[test]
 fn the_lost_window_has_exactly_the_histories_that_lost_a_file_with_the_state() {
-    for seed in 0..300 {
+    for (seed, has_regrowth) in (0..300).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut rng = StdRng::seed_from_u64(seed);
         let mut fleet = Fleet::new(rng.random_range(2..8));
         let mut lost_times = Vec::new();
@@ -140,7 +140,7 @@ fn the_lost_window_has_exactly_the_histories_that_lost_a_file_with_the_state() {
                     fleet.files[index].length = Some(200);
                 }
                 // It has grown past its listed length with other lines.
-                10 => {
+                10 if has_regrowth => {
                     let file = &mut fleet.files[index];
                     lost_times.push(file.window.since);
                     file.generation += rng.random_range(0..2);

@@ -50,12 +50,13 @@ impl Recoveries<'_> {
         let mut recovered = BTreeSet::new();
         for origin in self.list_errors(0) {
             let path = self.list_path(self.events[origin].1.span);
-            if self.has_reported_success(origin) {
+            if let Some(success) = self.find_reported_success(origin) {
                 recovered.insert(origin);
                 // A caller's error that announces the retry goes with it, but must stay a marked candidate.
                 recovered.extend(self.list_errors(origin).filter(|error| {
                     let (line, marks) = self.events[*error];
-                    marks.possible_first_error
+                    *error < success
+                        && marks.possible_first_error
                         && path[1..].contains(&marks.span)
                         && line.text.as_deref().is_some_and(may_announce_retry)
                 }));
@@ -98,9 +99,9 @@ impl Recoveries<'_> {
             })
     }
 
-    /// Whether the service of the error at `origin` may report a success: of a retry that an error announces, or
+    /// The index at which the service of the error at `origin` may report a success: of a retry that an error announces, or
     /// before another error of its own.
-    fn has_reported_success(&self, origin: usize) -> bool {
+    fn find_reported_success(&self, origin: usize) -> Option<usize> {
         let own_events = (origin..self.events.len()).filter(|it| self.is_same_service(origin, *it));
         let mut from_success = own_events.skip_while(|index| {
             let line = self.events[*index].0;
@@ -119,7 +120,8 @@ impl Recoveries<'_> {
                     .is_none_or(may_announce_retry)
             })
         };
-        from_success.any(|index| self.list_errors(index).next() == Some(index) || is_retried(index))
+        from_success
+            .find(|&index| self.list_errors(index).next() == Some(index) || is_retried(index))
     }
 
     fn list_errors(&self, start: usize) -> impl DoubleEndedIterator<Item = usize> {
